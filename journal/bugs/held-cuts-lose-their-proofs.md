@@ -12,4 +12,6 @@ The archive said `ready`, and lacked the cuts from 31 to 337 and the receipts fr
 
 **Fix.** History is not pruned from the lowest held height up, even just after a start. So the archive gets its receipts too.
 
+**At first it held too much:** also what a present archive had already synced, for a minute after each start. The script of `followers/lost-receipt-blocks-all-later-cuts` then waited in vain for pruning.
+
 **Cost.** Receipts may pass `historyMiB` while a hold lasts, and anyone may ask for one. A disk that is nearly short still ends it.

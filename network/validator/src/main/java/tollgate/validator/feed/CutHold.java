@@ -41,6 +41,10 @@ public final class CutHold {
   private record Stay(long height, long untilBytes) {}
 
   private final Map<String, Stay> stays = new TreeMap<>();
+
+  /** From which height each archive last said that it lacks cuts. */
+  private final Map<String, Long> wanted = new TreeMap<>();
+
   private final Loop loop;
   private final Notes notes;
   private long bytes;
@@ -72,12 +76,15 @@ public final class CutHold {
       isNoteDue = true;
       loop.after(NOTE_GAP_MICROS, this::note);
     }
-    return Math.min(aged, lowestHeld());
+    return stays.values().stream().mapToLong(Stay::height).reduce(aged, Math::min);
   }
 
-  /** {@link Long#MAX_VALUE} if nothing is held. */
+  /** The lowest held cut that its holder may lack, or else {@link Long#MAX_VALUE}. */
   public long lowestHeld() {
-    return stays.values().stream().mapToLong(Stay::height).min().orElse(Long.MAX_VALUE);
+    return stays.entrySet().stream()
+        .mapToLong(it -> Math.max(it.getValue().height(), wanted.getOrDefault(it.getKey(), 0L)))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Only an archive that has all aged cuts moves its hold, and gets a new budget. */
@@ -99,6 +106,8 @@ public final class CutHold {
     } else if (!isSharedUntil(fresh.untilBytes() - STEP_BYTES)) {
       stays.putIfAbsent(SHARED + certifiedHeight, fresh);
     }
+    wanted.put(run, request.fromHeight());
+    wanted.keySet().retainAll(stays.keySet());
   }
 
   void onFed() {

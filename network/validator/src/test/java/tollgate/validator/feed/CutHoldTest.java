@@ -27,6 +27,13 @@ class CutHoldTest {
   }
 
   @Test
+  void noProofIsHeldOfWhatAnArchiveHasSaved() {
+    feed();
+    assertThat(hold.limit(800)).isEqualTo(10);
+    assertThat(hold.lowestHeld()).isEqualTo(101);
+  }
+
+  @Test
   void anyOtherFollowerHoldsThemOnlyFromASwitch() {
     hold.onFed();
     hold.onCertified(100, 6);
