@@ -15,11 +15,14 @@ In the simulator a cut dropped 432 of a block's 1,000 loops, and their validator
 
 **What failed.** At first the lanes took turns in order from the dead one. The second began before the first had sent all, and 176 of the 432 were proposed twice. With an order for each id, 101 were, since every turn had come by the time that the cuts had passed. Turns now begin after those, and none is.
 
-**Cost.** Up to 8 MiB of heap. Nothing more is sent while the first lane keeps trying.
+A model tester then filled the ledger's table of programs, and 248 of 338 never ran: their lane had sent the program only once. Such programs are now kept too, and so are the entries that were dropped for want of one.
+
+**Cost.** Up to 10 MiB of heap. Nothing more is sent while the first lane keeps trying.
 
 **What remains.** The ledger itself still forgets them. One never runs if its validator stops and also:
 - over 4 MiB of others, some 10,000 payments, are waiting so, and its lane is past its share of 4 MiB more;
 - or its window closes, or 11 minutes pass, before any door has room for a retry or its import is published;
+- or the ledger does not keep its program, and cuts carry 2 MiB of other such programs meanwhile;
 - or every other validator restarts meanwhile.
 
 **Ways that were weighed, and not built.**

@@ -9,12 +9,13 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.state.Dropped;
-import tollgate.state.Ledger;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
@@ -30,6 +31,8 @@ final class Orphans {
   private static final long BYTES_MAX = 8 << 20;
 
   private static final long OVERHEAD_BYTES = 160;
+
+  private static final long PROGRAM_BYTES_MAX = 2 << 20;
 
   /** Its own lane gets so long, and so many cuts. */
   private static final long WAIT_MICROS = 5_000_000;
@@ -60,8 +63,8 @@ final class Orphans {
       this.keptMicros = keptMicros;
     }
 
-    boolean awaitsImport(Ledger ledger) {
-      return Inspection.awaitsImport(ledger, Decoder.whole(bytes, Deployment::decode));
+    Deployment deployment() {
+      return Decoder.whole(bytes, Deployment::decode);
     }
   }
 
@@ -69,6 +72,11 @@ final class Orphans {
   private final Executor executor;
   private final SequencedMap<Hash, Orphan> kept = new LinkedHashMap<>();
   private final Map<Integer, Long> bytesByLane = new HashMap<>();
+
+  /** The latest that cuts carried and the ledger did not keep. A lane sends each only once. */
+  private final SequencedMap<Hash, Bytes> programs = new LinkedHashMap<>();
+
+  private long programBytes;
   private long bytes;
   private long nextSweepMicros = Long.MIN_VALUE;
 
@@ -78,9 +86,10 @@ final class Orphans {
   }
 
   void onExecuted(Executed cut, Lane.Place place) {
+    cut.blocks().forEach(block -> block.entries().forEach(this::keepProgram));
     Set<Hash> crowdedOut =
         cut.applied().dropped().stream()
-            .filter(it -> it.reason() == Dropped.Reason.CROWDED_OUT)
+            .filter(this::mayRunLater)
             .map(it -> it.entry().id())
             .collect(Collectors.toSet());
     if (!crowdedOut.isEmpty() && place.isMember()) {
@@ -118,16 +127,22 @@ final class Orphans {
     if (!due.isEmpty()) {
       // Waiting for an import is free, so lanes would hand such a call round for its whole window.
       executor.ask(
-          ledger -> due.stream().filter(it -> !it.awaitsImport(ledger)).toList(),
+          ledger ->
+              due.stream().filter(it -> !Inspection.awaitsImport(ledger, it.deployment())).toList(),
           ready -> ready.orElse(List.of()).forEach(it -> send(it, door)));
     }
   }
 
   /** Each lane counts as a connection of its own, so that a liar's junk spoils only its record. */
   private void send(Orphan orphan, Door door) {
+    Deployment deployment = orphan.deployment();
+    Bytes program = programs.get(deployment.programHash());
+    if (program != null && !isInLedger(deployment.programHash())) {
+      deployment = deployment.withProgram(program);
+    }
     door.submit(
         Long.MIN_VALUE + orphan.lane,
-        Arrival.of(orphan.bytes, /* isRetry= */ true),
+        Arrival.of(deployment.toBytes(), /* isRetry= */ true),
         Optional.empty(),
         admission -> {
           if (!mayNeedSendingAgain(admission)) {
@@ -144,6 +159,30 @@ final class Orphans {
           why.reason() != Unavailable.Reason.SHORT_OF_FUNDS;
       case Admission.Rejected _, Admission.Expired _, Admission.Unknown _ -> false;
     };
+  }
+
+  private boolean mayRunLater(Dropped dropped) {
+    return dropped.reason() == Dropped.Reason.CROWDED_OUT
+        || (dropped.reason() == Dropped.Reason.UNKNOWN_PROGRAM
+            && programs.containsKey(dropped.entry().deployment().programHash()));
+  }
+
+  private void keepProgram(Entry entry) {
+    VerifiedProgram program = entry.attached();
+    if (program == null || isInLedger(program.hash())) {
+      return;
+    }
+    Bytes code = Bytes.wrap(program.bytes());
+    if (programs.putLast(program.hash(), code) == null) {
+      programBytes += code.length() + OVERHEAD_BYTES;
+    }
+    while (programBytes > PROGRAM_BYTES_MAX) {
+      programBytes -= programs.pollFirstEntry().getValue().length() + OVERHEAD_BYTES;
+    }
+  }
+
+  private boolean isInLedger(Hash program) {
+    return executor.ledger().flatMap(it -> it.program(program)).isPresent();
   }
 
   private void keep(Entry entry, int lane, long height, Lane.Place place) {

@@ -22,15 +22,18 @@ class OrphansTest {
   private static final int BURST = 1_000;
 
   @ParameterizedTest
-  @CsvSource({"4, 0", "4, 1", "7, 2"})
-  void everyDeploymentOfAFinalBlockRuns(int size, int killed) {
+  @CsvSource({"4, 0, false", "4, 1, false", "7, 2, false", "4, 1, true"})
+  void everyDeploymentOfAFinalBlockRuns(int size, int killed, boolean isTableFull) {
     Rig rig = new Rig(1, size, Rig.SETTINGS);
-    Bytes program = Bytes.wrap(Prover.prove(DEAR).orThrow().program().bytes());
+    if (isTableFull) {
+      fillTheTableOfPrograms(rig);
+    }
+    Bytes program = prove(DEAR);
     rig.deploy(0, rig.deployments.run(program, 0, rig.window(60_000)));
     List<CertifiedReceipt> receipts = new ArrayList<>();
     for (int user = 0; user < BURST; user++) {
-      Deployment next = rig.deployments.run(program, user, rig.window(60_000)).withoutProgram();
-      rig.at(0).submit(0, next.toBytes(), _ -> {});
+      Deployment next = rig.deployments.run(program, user, rig.window(60_000));
+      rig.at(0).submit(0, (isTableFull ? next : next.withoutProgram()).toBytes(), _ -> {});
       rig.at(size - 1).receipts().await(next.id(), receipts::add);
     }
     rig.await("a cut drops some", () -> rig.count(0, Count.PROPOSED_AGAIN) > 0);
@@ -41,5 +44,19 @@ class OrphansTest {
         .isEqualTo(BURST);
     assertThat(rig.count(size - 1, Count.DUPLICATE_ENTRIES)).isZero();
     assertThat(rig.count(size - 1, Count.SUBMITTED)).isLessThanOrEqualTo((long) killed * BURST);
+  }
+
+  private static void fillTheTableOfPrograms(Rig rig) {
+    for (int user = 0; user < 140; user++) {
+      String padding = "x".repeat(user < 70 ? 30_000 : user < 90 ? 2_000 : 1);
+      Bytes program =
+          prove("new x in { x!(\"%d%s\") | for (_ <- x) { Nil } }".formatted(user, padding));
+      rig.deploy(0, rig.deployments.run(program, user, rig.window(60_000)));
+      rig.world.runFor(SECOND / 2);
+    }
+  }
+
+  private static Bytes prove(String source) {
+    return Bytes.wrap(Prover.prove(source).orThrow().program().bytes());
   }
 }
