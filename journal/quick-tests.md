@@ -22,6 +22,7 @@ busy machine, with a guess of 10 s for some that were not timed. With a limit of
 The client's tests talk to mocks over real sockets, so a clock moved by hand would have to know when an answer is on its way. `IdleClock` moves only while the system shows every
 thread of the process asleep. A stall of the machine then takes no time, and every test keeps its own limits. The first version looked every 0.1 ms and stepped 5 ms. The looking cost so
 much that a wait of 1.5 s took 4 s. It now looks every 2 ms, and steps to the next timer, by 40 ms at most.
+Leaving the JIT compilers out of the look [was a mistake](bugs/test-clock-steps-beside-a-compiler.md).
 
 The TypeScript client has no such clock. Its tests with a short patience answer from memory or expect a failure, so by reading, a stall should not fail them.
 

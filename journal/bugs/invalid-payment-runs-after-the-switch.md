@@ -11,4 +11,4 @@
 
 **Fix.** 0.6.0 judged only windows that had opened. So the ledger keeps the time of the switch, and takes such a deployment only if its window opens later.
 
-**Cost.** Clients open a window 10 s early, so one that is signed within 10 s of the switch is dropped. Its door answers `busy` until it expires, as under rules 6.
+**Cost.** Clients open a window 10 s early, so one that is signed within 10 s of the switch never runs. [The door turns it away](door-ships-wide-formulas.md), as under rules 6.

@@ -102,14 +102,15 @@ final class IdleClock implements Clock, AutoCloseable {
 
   /**
    * How often each thread has left a core, if all are asleep. Only the system knows: to Java, a
-   * thread that waits for a socket is running.
+   * thread that waits for a socket is running. The JVM's own threads count too, since one with work
+   * may sleep until a compiler frees a lock.
    */
   private static Optional<List<String>> switchesIfIdle() {
     List<String> switches = new ArrayList<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       for (Path thread : threads.toList()) {
         String status = Files.readString(thread.resolve("status"));
-        if (status.contains("idle-clock") || status.contains(" CompilerThre")) {
+        if (status.contains("idle-clock")) {
           continue;
         }
         if (!status.contains("State:\tS")) {

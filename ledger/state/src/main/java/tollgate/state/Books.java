@@ -151,6 +151,11 @@ record Books(
   }
 
   @Override
+  public long wideFormulasFromMs() {
+    return WideFormulas.fromMs(this);
+  }
+
+  @Override
   public int delayedCount() {
     return delayed.size();
   }

@@ -55,6 +55,11 @@ public interface Engine {
     return false;
   }
 
+  /** Rules 3 have no formulas. */
+  default long wideFormulasFromMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Rules 3 has every program in memory. */
   default boolean isPublished(Name name) {
     return publishedName(name).isPresent();

@@ -268,7 +268,7 @@ final class Entries {
       return Dropped.Reason.INVALID;
     }
     Call call = admitted.call();
-    if (call.instance().needsWideFormulas() && window.fromMs() < wideFormulasFromMs) {
+    if (WideFormulas.bar(call, window, wideFormulasFromMs)) {
       return Dropped.Reason.INVALID;
     }
     calls[at] = call;

@@ -226,6 +226,11 @@ public final class Ledger {
         : 0;
   }
 
+  /** For {@link WideFormulas#bar}. */
+  public long wideFormulasFromMs() {
+    return engine().wideFormulasFromMs();
+  }
+
   public int delayedCount() {
     return engine().delayedCount();
   }

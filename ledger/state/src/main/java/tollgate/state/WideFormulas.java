@@ -4,6 +4,8 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.edition.Gate;
+import tollgate.protocol.Call;
+import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -11,10 +13,17 @@ import tollgate.state.store.Store;
  * When a deployment's formulas may pass 64 bits on the way. Release 0.6.0 called such a one invalid
  * for good once its window was open, so the window must open after that release's last cut.
  */
-final class WideFormulas {
+public final class WideFormulas {
   private static final Gate ARE_KNOWN = Gate.since(7);
 
   private WideFormulas() {}
+
+  /**
+   * Whether a cut drops the call, if only windows from {@code fromMs} on may have such formulas.
+   */
+  public static boolean bar(Call call, Window window, long fromMs) {
+    return call.instance().needsWideFormulas() && window.fromMs() < fromMs;
+  }
 
   static void allowAfter(long timeMs, Store store) {
     store.put(RecordKind.SWITCH, Hash.ZERO, new Encoder().nat(timeMs).toArray());

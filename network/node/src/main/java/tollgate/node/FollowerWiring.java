@@ -12,7 +12,6 @@ import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.CopyWatch;
 import tollgate.schema.BaseUrl;
-import tollgate.schema.NetworkFile;
 import tollgate.validator.Post;
 import tollgate.validator.Validator;
 import tollgate.validator.feed.Following;
@@ -57,12 +56,9 @@ final class FollowerWiring implements Wiring {
   public void start(Validator validator, EpochWatch epochWatch) {
     Disk votes = EpochDisk.of(parts.data().disk(), validator.committee());
     if (Consensus.remembersVotes(votes, 0)) {
-      List<URI> members =
-          parts.files().follow().onlySources()
-              ? links.apis()
-              : parts.files().network().validators().stream().map(NetworkFile.Seat::api).toList();
+      SourceLinks members = SourceLinks.toMembers(parts.timers(), parts.files());
       validator.challengeMembers(
-          parts.timers(), members.size(), new SourceLinks(parts.timers(), members));
+          parts.timers(), members.apis().size(), members);
     } else {
       LOG.log(
           Level.INFO,

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
@@ -51,15 +53,18 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
   private static final int ANSWERS_BYTES_MAX = 1 << 20;
   private static final long RETRY_MICROS_MIN = 250_000;
   private static final long RETRY_MICROS_MAX = 4_000_000;
+  private static final long REREAD_MICROS = 2_000_000;
   private static final long SHUN_MICROS = 600_000_000;
 
   private static final class Source {
-    final URI api;
+    final URI firstApi;
+    volatile URI api;
     int requests;
     long retryMicros;
     long downUntilMicros = Long.MIN_VALUE;
 
     Source(URI api) {
+      this.firstApi = api;
       this.api = api;
     }
   }
@@ -68,22 +73,36 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
   private final List<Source> sources;
   private final int namedCount;
   private final String place;
+  private final Optional<NodeFiles> files;
+  private long rereadMicros = Long.MIN_VALUE;
   private Receiver receiver = (_, _) -> {};
 
   /** Reaches those that are named, and no others. */
   SourceLinks(Loop loop, List<URI> named) {
-    this(loop, named, named.size(), "");
+    this(loop, named, named.size(), "", Optional.empty());
   }
 
   SourceLinks(Loop loop, NodeFiles files) {
-    this(loop, apisFor(files), files.follow().sources().size(), placeOf(files.config().data()));
+    this(loop, apisFor(files), files.follow().sources().size(), placeOf(files.config().data()), Optional.of(files));
   }
 
-  private SourceLinks(Loop loop, List<URI> apis, int namedCount, String place) {
+  private SourceLinks(Loop loop, List<URI> apis, int namedCount, String place, Optional<NodeFiles> files) {
+    this.files = files;
     this.place = place;
     this.loop = loop;
     this.namedCount = namedCount;
     this.sources = apis.stream().map(Source::new).toList();
+  }
+
+  /** Reaches every member of the committee, unless the config allows only its sources. */
+  static SourceLinks toMembers(Loop loop, NodeFiles files) {
+    return files.follow().onlySources()
+        ? new SourceLinks(loop, files.follow().sources())
+        : new SourceLinks(loop, apisIn(files.network()), 0, "", Optional.of(files));
+  }
+
+  private static List<URI> apisIn(NetworkFile network) {
+    return network.validators().stream().map(NetworkFile.Seat::api).toList();
   }
 
   /**
@@ -117,8 +136,19 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
     }
   }
 
+  /** A view, which follows validators that move. Any thread may read it. */
   List<URI> apis() {
-    return sources.stream().map(source -> source.api).toList();
+    return new AbstractList<>() {
+      @Override
+      public URI get(int source) {
+        return sources.get(source).api;
+      }
+
+      @Override
+      public int size() {
+        return sources.size();
+      }
+    };
   }
 
   void start(Receiver frames) {
@@ -259,7 +289,27 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
       source.retryMicros = Math.clamp(2 * source.retryMicros, RETRY_MICROS_MIN, RETRY_MICROS_MAX);
       source.downUntilMicros = loop.nowMicros() + source.retryMicros;
     }
+    if (files.isPresent() && sources.indexOf(source) >= namedCount && loop.nowMicros() >= rereadMicros) {
+      rereadMicros = loop.nowMicros() + REREAD_MICROS;
+      Thread.startVirtualThread(() -> rereadAddresses(files.get()));
+    }
     then.run();
+  }
+
+  /** A validator that fails may have moved, and cannot dial a follower as it does its peers. */
+  private void rereadAddresses(NodeFiles own) {
+    try {
+      NetworkFile read = NetworkFile.read(own.config().network());
+      if (read.fingerprint().equals(own.file().fingerprint())) {
+        List<URI> first = apisIn(own.network());
+        List<URI> now = apisIn(read.withHandovers(own.network().handovers()));
+        for (Source source : sources.subList(namedCount, sources.size())) {
+          source.api = now.get(first.indexOf(source.firstApi));
+        }
+      }
+    } catch (IOException | MalformedException failure) {
+      LOG.log(Level.DEBUG, () -> "the network file has no new addresses: " + failure);
+    }
   }
 
   private static Throwable rootOf(Throwable failure) {

@@ -1,12 +1,20 @@
 package tollgate.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,11 +27,13 @@ import tollgate.node.config.EnteredEpoch;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.host.ThreadLoop;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.protocol.Supply;
 import tollgate.schema.NetworkFile;
+import tollgate.validator.feed.FeedRequest;
 
 /** Addresses that change, by an edit or by a handover, while their validator is away or leaves. */
 class MovedValidatorsTest {
@@ -97,16 +107,46 @@ class MovedValidatorsTest {
     assertThat(LeaverApi.placesIn(network, /* isArchive= */ false)).isEmpty();
   }
 
+  @Test
+  void aRunningFollowerFindsAValidatorWhereAnEditHasMovedIt() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/moved", HttpHandlers.of(200, new Headers(), "a page"));
+    server.start();
+    URI gone = URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/gone");
+    Member other = ValidatorKeyFile.create(folder.resolve("new.key")).toMember("here");
+    var seat = new NetworkFile.Seat(other, "first:1", gone);
+    NetworkFile network = write(founded.withValidators(List.of(seat)).toText());
+    NodeConfig follower = config().following(NodeConfig.Follow.VALIDATORS, server.getAddress());
+    var fed = new CompletableFuture<byte[]>();
+    try (ThreadLoop loop = new ThreadLoop(fed::completeExceptionally)) {
+      SourceLinks links = new SourceLinks(loop, NodeFiles.read(follower));
+      List<URI> apis = links.apis();
+      links.start((_, frame) -> fed.complete(frame));
+      write(network.toText().replace("/gone", "/moved"));
+      byte[] request = new FeedRequest(0, 1).toFrame();
+      var _ = loop.eventLoop().scheduleWithFixedDelay(() -> links.tellAll(request), 0, 50, MILLISECONDS);
+
+      assertThat(fed).succeedsWithin(Duration.ofSeconds(40));
+      assertThat(apis).containsExactly(gone.resolve("/moved"));
+    } finally {
+      server.stop(0);
+    }
+  }
+
   private NetworkFile write(String text) throws IOException {
     return NetworkFile.read(Files.writeString(folder.resolve(NetworkFile.NAME), text));
   }
 
   private NodeFiles files() throws IOException {
+    return NodeFiles.read(config());
+  }
+
+  private NodeConfig config() throws IOException {
     String config =
         """
         {"format": "tollgate-node", "version": 1,
          "network": "network.json", "key": "validator.key", "data": "data"}""";
-    return NodeFiles.read(NodeConfig.read(Files.writeString(folder.resolve("c.json"), config)));
+    return NodeConfig.read(Files.writeString(folder.resolve("c.json"), config));
   }
 
   /** With a handover to one member. Reading a file verifies none. */

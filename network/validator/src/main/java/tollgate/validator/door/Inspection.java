@@ -43,7 +43,8 @@ sealed interface Inspection {
       long idDeposit,
       Optional<Drawable> drawn,
       Optional<VerifiedProgram> known,
-      Rules rules)
+      Rules rules,
+      long wideFormulasFromMs)
       implements Inspection {}
 
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
@@ -52,14 +53,19 @@ sealed interface Inspection {
   static List<Inspection> against(Ledger ledger, List<Submission> batch, boolean checksDraws) {
     long[] balances = ledger.balances(batch.stream().map(Submission::payer).toList());
     List<Inspection> results = new ArrayList<>(batch.size());
+    long wideFormulasFromMs = ledger.wideFormulasFromMs();
     for (int i = 0; i < balances.length; i++) {
-      results.add(against(ledger, batch.get(i), balances[i], checksDraws));
+      results.add(against(ledger, batch.get(i), balances[i], checksDraws, wideFormulasFromMs));
     }
     return results;
   }
 
   private static Inspection against(
-      Ledger ledger, Submission submission, long balance, boolean checksDraws) {
+      Ledger ledger,
+      Submission submission,
+      long balance,
+      boolean checksDraws,
+      long wideFormulasFromMs) {
     Deployment deployment = submission.deployment();
     Hash id = deployment.id();
     if (ledger.isJudged(deployment)) {
@@ -80,7 +86,8 @@ sealed interface Inspection {
         ledger.idDeposit(deployment.window()),
         checksDraws ? Optional.of(Drawable.of(deployment.intent(), ledger)) : Optional.empty(),
         ledger.program(deployment.programHash()),
-        ledger.rules());
+        ledger.rules(),
+        wideFormulasFromMs);
   }
 
   /**
@@ -165,6 +172,13 @@ sealed interface Inspection {
         .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
             call -> {
+              Optional<Unavailable> notYet =
+                  LaterRules.neededBy(
+                      submission.deployment(), call.call(), fresh.wideFormulasFromMs());
+              if (notYet.isPresent()) {
+                return new Verdict.Valid<>(
+                    new Answered(submission, new Admission.NotAdmitted(notYet.get())));
+              }
               Optional<Inspection> lack = lackOf(fresh, call);
               if (lack.isPresent() && !hasRunLately.test(submission.payer())) {
                 return new Verdict.Valid<>(lack.get());

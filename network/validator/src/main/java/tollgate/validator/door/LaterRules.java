@@ -2,9 +2,11 @@ package tollgate.validator.door;
 
 import java.util.Optional;
 import tollgate.codec.Bytes;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Verdict;
 import tollgate.state.Rules;
+import tollgate.state.WideFormulas;
 import tollgate.validator.answer.Unavailable;
 
 /**
@@ -29,6 +31,15 @@ public final class LaterRules {
               .formatted(version, rules.version(), rules.programVersionMax()));
     }
     return Optional.empty();
+  }
+
+  /** What shows only once the arguments are put into the program. */
+  public static Optional<Unavailable> neededBy(
+      Deployment deployment, Call call, long wideFormulasFromMs) {
+    return WideFormulas.bar(call, deployment.window(), wideFormulasFromMs)
+        ? notYet(
+            "a formula passes 64 bits on its way, so its window must open after the switch to rules 7")
+        : Optional.empty();
   }
 
   private static Optional<Unavailable> notYet(String limit) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 import tollgate.machine.edition.Edition;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
@@ -103,7 +104,37 @@ class AdmittedTest {
     Rig rig = new Rig(3);
     byte[] program = Deployments.idleProgram(1).array().clone();
     program[0] = 100;
-    assertThat(rig.submit(0, rig.deployments.run(Bytes.wrap(program), 1, rig.window(30_000))))
+    assertWaitsForLaterRules(
+        rig.submit(0, rig.deployments.run(Bytes.wrap(program), 1, rig.window(30_000))));
+  }
+
+  @Test
+  void aWideFormulaThatACutWouldDropIsNotShipped() {
+    GatedRules six = GatedRules.standard(Edition.RULES_6);
+    Rig rig = new Rig(6, 4, Rig.SETTINGS.withRulebook(Rulebook.of(six)));
+    Deployment early = wideShare(rig);
+    assertWaitsForLaterRules(rig.submit(0, early));
+
+    Rulebook both = Rulebook.of(six, GatedRules.standard(Edition.RULES_7));
+    for (int member : rig.members().toArray()) {
+      rig.member(member).restartWith(Rig.SETTINGS.withRulebook(both));
+      rig.awaitReady(member);
+    }
+    rig.payFor(15);
+    assertWaitsForLaterRules(rig.submit(0, early));
+    assertThat(rig.deploy(0, wideShare(rig)).receipt().refusal()).isNull();
+  }
+
+  private static Deployment wideShare(Rig rig) {
+    String source =
+        "param a: Nat, b: Nat, c: Nat\npurse w\natomic as w { refund(draw(w, a * b / c)) }";
+    List<Data> arguments =
+        List.of(new Data.Int(1000), new Data.Int(1L << 60), new Data.Int(1L << 61));
+    return rig.deployments.pay(prove(source, ""), 1, arguments, rig.window(60_000));
+  }
+
+  private static void assertWaitsForLaterRules(Admission admission) {
+    assertThat(admission)
         .isInstanceOfSatisfying(
             Admission.NotAdmitted.class,
             it -> assertThat(it.why().code()).isEqualTo("later-rules"));

@@ -64,6 +64,10 @@ final class Deployments {
   /** The fuel comes from the user's main purse, and the amount from the other. */
   Deployment pay(Bytes program, int user, Hash to, long amount, Window window) {
     List<Data> arguments = List.of(new Data.Blob(Bytes.wrap(to.toBytes())), new Data.Int(amount));
+    return pay(program, user, arguments, window);
+  }
+
+  Deployment pay(Bytes program, int user, List<Data> arguments, Window window) {
     return sign(
         intent(program, user, window).purse(DevelopmentPurses.purse(user, 1)).arguments(arguments),
         program,
