@@ -83,9 +83,10 @@ final class DryRunRoute {
             .then(program -> Call.of(deployment.intent(), program));
     return switch (call) {
       case Verdict.Rejected<Call>(Invalid why) -> new Refused(Problem.of(why));
-      case Verdict.Valid<Call>(Call fits) -> LaterRules.neededBy(deployment, fits, ledger.wideFormulasFromMs())
- .<Outcome>map(why -> new Refused(Replies.problemOf(why, ErrorCode.NOT_ADMITTED)))
- .orElseGet(() -> new Foreseen(ledger.dryRun(fits)));
+      case Verdict.Valid<Call>(Call fits) ->
+          LaterRules.neededBy(deployment, fits, ledger.wideFormulasFromMs())
+              .<Outcome>map(why -> new Refused(Replies.problemOf(why, ErrorCode.NOT_ADMITTED)))
+              .orElseGet(() -> new Foreseen(ledger.dryRun(fits)));
     };
   }
 

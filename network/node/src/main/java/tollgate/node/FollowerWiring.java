@@ -57,8 +57,7 @@ final class FollowerWiring implements Wiring {
     Disk votes = EpochDisk.of(parts.data().disk(), validator.committee());
     if (Consensus.remembersVotes(votes, 0)) {
       SourceLinks members = SourceLinks.toMembers(parts.timers(), parts.files());
-      validator.challengeMembers(
-          parts.timers(), members.apis().size(), members);
+      validator.challengeMembers(parts.timers(), members.apis().size(), members);
     } else {
       LOG.log(
           Level.INFO,

@@ -83,10 +83,16 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
   }
 
   SourceLinks(Loop loop, NodeFiles files) {
-    this(loop, apisFor(files), files.follow().sources().size(), placeOf(files.config().data()), Optional.of(files));
+    this(
+        loop,
+        apisFor(files),
+        files.follow().sources().size(),
+        placeOf(files.config().data()),
+        Optional.of(files));
   }
 
-  private SourceLinks(Loop loop, List<URI> apis, int namedCount, String place, Optional<NodeFiles> files) {
+  private SourceLinks(
+      Loop loop, List<URI> apis, int namedCount, String place, Optional<NodeFiles> files) {
     this.files = files;
     this.place = place;
     this.loop = loop;
@@ -289,7 +295,9 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
       source.retryMicros = Math.clamp(2 * source.retryMicros, RETRY_MICROS_MIN, RETRY_MICROS_MAX);
       source.downUntilMicros = loop.nowMicros() + source.retryMicros;
     }
-    if (files.isPresent() && sources.indexOf(source) >= namedCount && loop.nowMicros() >= rereadMicros) {
+    if (files.isPresent()
+        && sources.indexOf(source) >= namedCount
+        && loop.nowMicros() >= rereadMicros) {
       rereadMicros = loop.nowMicros() + REREAD_MICROS;
       Thread.startVirtualThread(() -> rereadAddresses(files.get()));
     }

@@ -124,7 +124,9 @@ class MovedValidatorsTest {
       links.start((_, frame) -> fed.complete(frame));
       write(network.toText().replace("/gone", "/moved"));
       byte[] request = new FeedRequest(0, 1).toFrame();
-      var _ = loop.eventLoop().scheduleWithFixedDelay(() -> links.tellAll(request), 0, 50, MILLISECONDS);
+      var _ =
+          loop.eventLoop()
+              .scheduleWithFixedDelay(() -> links.tellAll(request), 0, 50, MILLISECONDS);
 
       assertThat(fed).succeedsWithin(Duration.ofSeconds(40));
       assertThat(apis).containsExactly(gone.resolve("/moved"));

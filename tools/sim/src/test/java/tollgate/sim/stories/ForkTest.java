@@ -102,6 +102,28 @@ class ForkTest {
   }
 
   @Test
+  void theRunbookMendsItWithDefaultSettings() {
+    rollBackAfter(1);
+    SECOND_BRANCH.forEach(rig::start);
+    SECOND_BRANCH.forEach(rig::awaitReady);
+    rig.payFor(4);
+    CURRENT.forEach(rig::start);
+    rig.world.runFor(5 * SECOND);
+    assertAllHaveStopped();
+
+    ALL.forEach(rig::kill);
+    SECOND_BRANCH.forEach(member -> rig.member(member).disk().delete("fork-evidence.txt"));
+    CURRENT.forEach(member -> rig.member(member).rollBack(new MemoryDisk()));
+    ALL.forEach(member -> rig.member(member).restartWith(Rig.SETTINGS));
+    rig.world.runFor(30 * SECOND);
+    assertThat(ALL).noneMatch(member -> rig.at(member).isReady());
+
+    SECOND_BRANCH.forEach(member -> assertThat(rig.at(member).vouchForDisk()).isTrue());
+    ALL.forEach(rig::awaitReady);
+    rig.deploy(0, rig.payment());
+  }
+
+  @Test
   void aHandoverOnAnotherBranchStopsWhoeverHasGonePastItAndIsNeverFollowed() {
     rig.payFor(10);
     Hash any = Hash.ZERO;
