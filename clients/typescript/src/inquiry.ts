@@ -66,6 +66,8 @@ class Inquiry<T> {
   readonly #prunings = new Denials();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
+  /** One false answer may be a proxy's doing, so each of these has had a second chance. */
+  readonly #answeredFalsely = new Set<Peer>();
   /** The last error of each that has been asked, and has not answered since. */
   readonly #unheard = new Map<Peer, ApiError["code"]>();
   readonly #timers = new Timers();
@@ -241,7 +243,9 @@ class Inquiry<T> {
     const { identity } = peer;
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && this.roster.isWitness(peer);
-    if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
+    const isFalse = problem.code === "false-answer";
+    if (isOwnFault && !(isFalse && this.#answeredFalsely.has(peer))) this.#toAskAgain.push(peer);
+    if (isFalse) this.#answeredFalsely.add(peer);
     if (isDenial) {
       this.#denials.hear(identity, problem);
       if (this.#needsOneOnly) this.#itinerary.scatter();

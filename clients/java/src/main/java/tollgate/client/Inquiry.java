@@ -72,6 +72,9 @@ final class Inquiry<T> implements Dispatch.Job {
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
 
+  /** One false answer may be a proxy's doing, so each of these has had a second chance. */
+  private final Set<Peer> answeredFalsely = new HashSet<>();
+
   /** The last error of each that has been asked, and has not answered since. */
   private final Map<Peer, ErrorCode> unheard = new HashMap<>();
 
@@ -251,7 +254,7 @@ final class Inquiry<T> implements Dispatch.Job {
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
     boolean isDenial = !isOwnFault && !needsArchive && dispatch.isWitness(peer);
-    if (isOwnFault && problem.code() != ErrorCode.FALSE_ANSWER) {
+    if (isOwnFault && (problem.code() != ErrorCode.FALSE_ANSWER || answeredFalsely.add(peer))) {
       toAskAgain.add(peer);
     }
     if (isDenial) {

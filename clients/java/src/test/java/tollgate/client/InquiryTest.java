@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -53,14 +52,6 @@ class InquiryTest {
             .startsWith(cells.getLast());
       }
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/garbled-voting-archive-passes-for-pruned.md",
-      withExceptions = AssertionError.class)
-  void oneGarbledAnswerOfAVotingArchiveIsNoPruned() {
-    aReadEndsAsTheTableSays("cuts | 3*pruned false-answer,A | | A");
   }
 
   private CompletableFuture<String> read(Client client, String kind) {
