@@ -9,38 +9,36 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | Bug | Ids | Test |
 |---|---|---|
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
-| [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
+| [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`TollsTest.norDoesItSendABurstOfThem`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
-| [Java's plain `next()` does not give cuts again that the caller's own stage read and dropped](cuts-that-a-caller-reads-and-drops.md) | none | [`FeedTest.soAreCutsThatADroppedStageHasRead`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) is expected to fail |
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
+| [A split's `else ()` can waive a price](empty-else-waives-a-price.md) | none | [`MovesTest.aSplitsEmptyElseWaivesNoPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) is expected to fail |
+| [An ended service keeps stray assets, and money for a frozen heir](ended-service-keeps-stray-assets.md) | none | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) is expected to fail |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
-| [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail |
+| [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail. [`OrphansTest`](../../tools/sim/src/test/java/tollgate/sim/stories/OrphansTest.java) shows what is fixed |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none, since it was not reproduced |
-| [A follower of 1 GiB with TLS passes that when its API is full](full-api-passes-one-gib.md) | none | [`MemorySharesTest`](../../tools/launch/src/test/java/tollgate/launch/MemorySharesTest.java) is expected to fail. [`LeastMemoryTest`](../../network/api/src/test/java/tollgate/api/http/LeastMemoryTest.java) passes |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
 | [Plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `smallOnesLeaveALargeOneItsRoom` and `longPlainOutputCostsMoreThanShort` are expected to fail. [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.deploymentsThatEachFitDoNotPassTheCapacityTogether`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `norDoLargeOnesInOneCut`, `aLargeOneWaitsForTheRoomOfAnotherThatIsRunning` and [`RandomHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/RandomHistoriesTest.java) pass |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
+| [After a pause across the end, a timer that is late beside another can lose its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else` | [`ServiceEndTest.andThoughAnotherIsLateBesideIt`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail. `soItDoesThoughATimerCouldHaveMovedTheEnd` shows what is fixed |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
-| [A change that brings in many joiners stalls while a member is down, unless they were given `--format`](many-joiners-wait-for-an-absent-member.md) | none | [`RestoredDisksTest.norDoThreeThatFormattedThemselves`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
-| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed |
+| [Timers that each set two more hold `on end` off](multiplying-timers-hold-off-the-end.md) | none | [`ServiceEndTest.timersThatEachSetTwoMoreDoNotHoldOffTheEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail |
+| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
-| [With one of four down, one restart as another is replaced stalls the network until `resume`](one-restart-at-a-replacement-needs-resume.md) | none | [`RestoredDisksTest.norDoesOneAtAReplacement`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
-| [Bytes that `deploy` refuses pass by way of a file](sign-and-submit-pass-what-deploy-refuses.md) | none | [`AuditTest.aBuiltFileIsCheckedForTypeScriptWithItsImports`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
-| [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
-| [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
+| [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [Two Java tests failed on two cores, and the whole suite has not run there since](tests-on-two-cores.md) | K56 | `taskset -c 0,1 ./tollgate test java` |
-| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, and `andByAllThatItPaysOut` for what is open |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, `andByAllThatItPaysOut`, and `alsoIfThePotIsInAnotherMessage` for what is open |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
@@ -72,12 +70,15 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger voided an escrow through an honest third program](answers-that-strangers-chose.md) | `checker/relayed-answer`, `money/splintered-bid-voids-close` | [`ThirdPartiesTest.noAnswerVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noEntryOfTheRegistryVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noPaymentWithManyHomesVoidsTheCloseThatPassesItOn`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
 | [A founder's move of its API alone was undone by the first change of committee](api-move-undone.md) | none | [`RunbooksTest.soIsOneThatWouldUndoTheMoveOfAnApiAlone`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Tests of the API failed if the machine stalled for some seconds](api-tests-meet-a-stale-validator.md) | none | [`ApiTest`](../../network/api/src/test/java/tollgate/api/ApiTest.java), [`HeavyRequestsTest`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [A follower's archive that is killed behind nginx ends the feed as `pruned`](archive-cut-short-passes-for-pruned.md) | none | [`inquiries.txt`](../../vectors/inquiries.txt), which both clients run |
 | [An archive whose config is lost deletes its old receipts](archive-forgotten.md) | `ops4/host-forgets-archive` | [`RetentionMarkTest`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java), [`FoundingCommandsTest.anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [A rebuilt archive says ready without its cuts once the other has been silent for 30 s](archive-gives-up-on-a-named-source.md) | none | [`LastCopyTest.aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Readers took an archive that said `not-ready` to have pruned](archive-not-ready-is-skipped.md) | `exchange5/archive-not-ready-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A validator that archived only receipts stopped its peers' pruning of cuts](archive-of-receipts-holds-cuts.md) | none | [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java) |
 | [An archive says `ready` while it is still fetching its deployments](archive-ready-without-its-cuts.md) | `followers/archive-ready-without-its-cuts` | [`LastCopyTest.anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [A validator that archived only receipts stopped its peers' pruning of cuts](archive-validator-holds-cuts.md) | none | none yet. The tester's script, of two real validators, now sees cut 1 pruned within two minutes, and no hold |
 | [`--arg-file` changes a text that was saved on Windows](arg-file-drops-carriage-returns.md) | `commands/arg-file-drops-carriage-returns` | [`DeceptionTest.aTextFromAFileIsSignedAsItIs`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -92,7 +93,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
 | [Typed bindings accept a service whose columns have changed places](bindings-accept-swapped-columns.md) | `commands/K17-bindings-accept-swapped-columns`, K17 | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
+| [The freight board still lists only one page of loads](board-lists-one-page.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts), with pages cut to 25 rows |
 | [The freight board pays twice on a double click or a reload](board-pays-twice.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
+| [A second tap on Award still pays the next load](board-second-tap-pays-the-next-load.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A purse bound to a source that looks up a registered name cannot be spent](bound-purse-locked-by-a-registry-name.md) | `edges/bound-purse-locked-by-a-registry-name` | [`DeceptionTest.aPurseIsNotBoundToAProgramThatLacksARegisteredToll`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
@@ -105,6 +108,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger halted a validator by sending bytes after closing TLS](bytes-after-tls-close-kill-validators.md) | `outside/bytes-after-tls-close-kill-validators` | [`StrangersTest.theEndOfTlsIsTheEndOfItsSocket`](../../network/api/src/test/java/tollgate/api/StrangersTest.java) |
 | [One connection to a peer port halted a validator](bytes-after-tls-close-on-the-peer-port.md) | `outside/bytes-after-tls-close-on-the-peer-port` | [`MeshTest.theEndOfTlsIsTheEndOfItsSocket`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [`call` signs for whichever asset the method wants](call-draws-any-asset.md) | `commands/K27-call-draws-any-asset`, K27 | [`DeceptionTest.noAssetIsDrawnUnlessItIsNamed`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
+| [`call` accepts an argument that the method lacks](call-drops-a-false-limit.md) | none | [`DeceptionTest.aMethodTakesNoArgumentThatItLacks`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`terms.test.ts`](../../clients/typescript/test/terms.test.ts) |
 | [`call` exited with 0 although a message that its method sent then faulted](call-ignored-its-messages.md) | `call-ignored-its-messages` | [`BooksTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Service calls that draw nothing passed the capacity](calls-pass-capacity.md) | `calls-pass-capacity` | [`ServiceCallsTest.callsThatDrawNothingCannotPassTheCapacity`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
@@ -141,13 +145,16 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [What does not match on a contract's own name loses its state, or locks its entries](crowded-loses-state.md) | `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`, `break-machine3/given-back-entry-loses-place` | [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`WholeCallsTest.anEntryThatGoesBackIsStillOlderThanTheEmptyOne`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [A cursor such as `0.1` on a pruned validator skips every receipt up to the present](cursor-in-genesis-skips-all.md) | `break-clients6/cursor-0.1-skips-all` | [`ShelfTest.aCursorWithinTheGenesisSkipsNothingThatIsPruned`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
+| [Java's plain `next()` does not give cuts again that the caller's own stage read and dropped](cuts-that-a-caller-reads-and-drops.md) | none | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [Damage that a peer's request meets is ignored](damage-met-in-serving.md) | `ops/served-damage-stays-ready` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`LogTest.damageThatAReadHasMetGoesWithTheRecordsAroundIt`](../../foundation/host/src/test/java/tollgate/host/LogTest.java) |
 | [Damage in an archive's cuts was only logged, or cost whole cuts too](damaged-cuts-only-logged.md) | none | [`DamagedCutsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedCutsTest.java) |
 | [One flipped bit in `handovers.json` stops every start](damaged-handovers-file-stops-every-start.md) | `scale/damaged-handovers-file-stops-every-start` | [`MissedHandoverTest.aDamagedRecordOfHandoversIsMended`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [A node took a dropped idle connection for a failed source](dead-kept-connection-fails-a-source.md) | none | [`ApiQueryTest.onlyARequestThatAKeptConnectionDroppedIsSentAgain`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [A validator whose disk had hung or filled was not counted as out](deaf-validator-not-counted.md) | none | [`WhoIsOutTest.soIsOneWhoseDiskHangsThoughItStillSends`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
 | [Dear cuts pile up until nothing gets in](dear-cuts-pile-up.md) | none | [`DearCutsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearCutsTest.java) |
 | [Dear timers starved cheap ones](dear-timers-starve-cheap-ones.md) | `dear-timers-starve-cheap-ones` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A hundred readers of one dear view hold up all reads](dear-views-hold-up-all-reads.md) | `api/dear-views-hold-up-all-reads` | [`FloodTest.readsThatOverrunArePaidForByTheirOwnConnections`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
@@ -160,6 +167,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A direct debit that is used up duplicates the state, or drops it](direct-debit-state.md) | `programs/allowance-duplicates-state`, `programs/allowance-loses-state`, `programs/long-text-voids-state` | [`RewritesTest.stateBesideDirectDebitsIsNeverLostAndNeverDoubled`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `direct-debits.txt`](../../calculus/machine/src/test/resources/scenarios/direct-debits.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The documented upgrade of an idle network from before 0.3.0 leaves data that no release will run](documented-upgrade-strands-idle-network.md) | `operator/documented-upgrade-strands-idle-network` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
+| [The door admitted wide formulas that every cut drops](door-ships-wide-formulas.md) | none | [`AdmittedTest.aWideFormulaThatACutWouldDropIsNotShipped`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [`a.f(b)` skips the service's own `f`](dot-call-skips-own-method.md) | `contracts/dot-call-skips-own-method` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a dot calls the service's own method too" |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators came twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A stranger voids an escrow by a fixed key, a choice of literals, a sum or a set of Ints](doubts-too-trusting.md) | `break-programs/missing-value-voids-escrow`, `break-programs/sum-overflow-voids-state`, `break-programs/text-or-int-set-voids-escrow`, `break-heap/sentinel-or-minus-voids-escrow`, `break-heap/timer-contract-voids-escrow` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -174,6 +182,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [`deploy --dry-run` passed what `deploy` refused, and `--out` asked a validator without saying why](dry-run-skips-checks.md) | none | [`UserCommandsTest.aDryRunIsRefusedWhatItsDeploymentWouldBe`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`OfflineCommandsTest.aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | [`DeceptionTest.aDryRunDoesNotVouchForMessagesThatItHasNotRun`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [A dry run of `upgrade --withdraw` exits with 0 though nothing is posted](dry-withdrawal-passes.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A service that ends early frees its label for other code](early-end-frees-the-label.md) | `commands/K1-early-end-frees-the-label`, K1 | [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [`host start` makes no archive of a successor that joins before the old one leaves](early-successor-prunes.md) | `ops5/early-successor-prunes` | [`FoundingCommandsTest.aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
@@ -196,6 +205,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [Back loses the explorer's place in a history](explorer-forgets-its-place.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [The explorer does not ask again after `busy`](explorer-gives-up-on-busy.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer links an upgrade to no one's purse, and leaves an asset in terms unnamed](explorer-misnames-upgrades.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer's search finds neither an asset's name nor `PUBLISHER@ID/label`](explorer-misses-assets.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer shows an upgraded service's old source, unmarked](explorer-shows-replaced-source.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
@@ -229,10 +239,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [After an outage, a follower admits a resent deployment but does not pass it on for up to 96 s](follower-sits-on-a-resent-deployment.md) | `record/follower-sits-on-a-resent-deployment` | [`FollowersTest.whatIsSentAgainAfterAnOutageIsPassedOnAtOnce`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [A follower from 0 skipped, in silence, what only one validator kept](follower-skips-what-one-keeps.md) | `apps/cut-off-archive-skipped`, `apps/liar-hides-longest-keeper`, `break-clients/false-pruned-notice` | [`HistoryTest.anArchiveThatIsCutOffStillGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.norWhatOnlyOneOfThemKeeps`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A follower's explorer says 4 of 4 with two validators dead](followers-explorer-counts-the-dead.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [Followers stayed stale after every validator had moved](followers-miss-a-move.md) | none | [`MovedValidatorsTest.aRunningFollowerFindsAValidatorWhereAnEditHasMovedIt`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
 | [A lying leader could have honest relays ignored, and stretch its own timeout](forged-mandate-blames-relays.md) | `tester/forged-mandate-blames-relays` | [`StandInTest.aLeaderCannotHaveHonestRelaysBlamedForAMandate`](../../tools/sim/src/test/java/tollgate/sim/stories/StandInTest.java), and `aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself` |
 | [With `--purse` forgotten, the first signer puts up the co-signer's bond](forgotten-purse-draws-on-the-caller.md) | `contracts/K8-forgotten-purse-draws-on-the-caller`, K8 | [`SponsoringTest.aPurseThatMayHaveBeenForgottenIsNotTheCallers`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [A party whose purse was forgotten silently became the caller](forgotten-purse-is-the-callers.md) | none | [`DraftTest`](../../tools/cli/src/test/java/tollgate/cli/user/DraftTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [The runbook's mending of a fork left the network stalled](fork-runbook-stops-short.md) | none | [`ForkTest.theRunbookMendsItWithDefaultSettings`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java), for the validators' steps |
 | [A branch that is over 100 heights shorter never sees the fork](fork-unseen-by-the-shorter.md) | `operator/fork-unseen-runbook-halts` | [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [`format` passed without the list of balances](format-without-balances.md) | none | [`FoundingCommandsTest.genesisNeedsOnlyCardsAndEachOperatorFormatsOnce`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
@@ -241,10 +253,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | [`HearsayTest.aSoleFoundersFalseCheckpointStopsOnlyThoseWhoHearItFromMoreThanCanLie`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [A stack goes back to its payer in a frozen payment's `else`](frozen-else-loses-the-piece.md) | `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack" |
 | [Frozen money could be pledged to another service](frozen-stack-pledged.md) | none | [`AssetsTest`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
+| [A follower of 1 GiB with TLS passes that when its API is full](full-api-passes-one-gib.md) | none | [`MemorySharesTest`](../../tools/launch/src/test/java/tollgate/launch/MemorySharesTest.java), [`LeastMemoryTest`](../../network/api/src/test/java/tollgate/api/http/LeastMemoryTest.java) |
 | [A full ledger turns away two things that need no room](full-ledger-and-services.md) | `ledger/full-ledger-aborts-a-call-that-adds-nothing`, `ledger/full-ledger-refuses-a-purse-held-in-a-service` | [`ServiceCallsTest.aFullLedgerPaysAPurseWhoseTokensAreAllInAService`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java), and `AssetsTest.aFullLedgerRunsACallThatEmptiesAsManyAccountsAsItOpens` |
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [A full ledger voided a timer's payment to a plain name](full-ledger-voids-a-timers-send.md) | `full-ledger-voids-a-timers-payment` | [`CutSharesTest.aFullLedgerVoidsNoTimersSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [A voting archive whose answer a proxy garbles passes for pruned](garbled-voting-archive-passes-for-pruned.md) | none | both clients run [the table of inquiries](../../vectors/inquiries.txt), whose rows with `false-answer` show it |
 | [Generated contracts showed faults that the prover's checks did not know](generated-hostile-callers.md) | `generated/hostile-callers` | [`HostileCallersTest`](../../calculus/machine/src/test/java/tollgate/machine/HostileCallersTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box`, `break-prover3/argument-in-items-voids-close` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anArgumentInEachItemIsWeighed`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -261,9 +275,11 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A join that is turned away for its weight halts every validator](heavy-join-halts.md) | none | [`HeavyTermsTest.aJoinThatIsTooHeavyForItsMessagesIsDroppedIfItComesLast`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Heavy receives on open names faulted whoever sent there](heavy-squatter-voids-close.md) | `break-machine/heavy-squatter-voids-close` | [`HeavyTermsTest.heavyReceivesOnOpenNamesFaultNoOneWhoSendsThere`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Reading stored terms back runs a validator out of heap, or stops it for seconds](heavy-terms-fill-heap.md) | `ledger/nested-quotes-kill-network`, `proofs/nested-quotes-fill-heap`, `proofs/open-names-fill-heap`, `proofs/state-page-fills-heap`, `programs/state-query-kills-a-validator`, `proofs/quote-reload-stalls` | [`HeavyTermsTest`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
+| [Cuts that were held for an archive could not be served once their receipts were pruned](held-cuts-lose-their-proofs.md) | none | [`LastCopyTest.soDoesOneThatWasAwayForLongerThanItsSourcesKeepReceipts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Held money can change hands with no item in its owner's books](held-money-leaves-no-item.md) | K12, `commands/K12-held-money-leaves-no-item`, `plain/timers-deposit-only-comes-back`, `plain/long-message-keeps-its-prepaid` | [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), and two in [`BooksAddUpTest`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [One read's timer ends the wait of later reads for a full certificate](held-reads-released-early.md) | a lead on promise H17 | [`ShortReceiptsTest.eachReadWaitsItsOwnSecondForTheFullCertificate`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [An upgradable import of an import locks a pot, and `name` shows no such risk](hidden-import-locks-payouts.md) | `contracts/K3-hidden-import-locks-payouts`, K3 | [`DeceptionTest.anUpgradableImportOfAnImportIsShown`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [`historyCeilingMiB` was accepted and did nothing](history-ceiling-is-ignored.md) | none | [`RetentionMarkTest.theCeilingOfAnEarlierReleaseIsRefusedWithWhatToDo`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
 | [Rot in old receipts stays hidden, and a bad sector ends the validator](history-never-scrubbed.md) | none | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java), [`ShelfTest.aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`BackfillTest.whatRotsAfterAScrubIsMendedByTheNext`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One lying or stale validator could repeat or hide receipts in a history or stream](history-on-one-word.md) | `clients/events-replayed`, `clients/cursor-poisoned`, `clients/events-stuck-on-stale`, `clients/events-hang-on-paused`, `clients/ts-stream-stuck-on-large-receipt`, `clients/history-hole-on-stale`, `clients/events-replays-from-stale`, `operator/left-validator-hides-history` | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse's list of holdings could leave places out in silence](holdings-incomplete.md) | N18 | [`HoldingsTest`](../../clients/java/src/test/java/tollgate/client/HoldingsTest.java) |
@@ -280,6 +296,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A follower never drops a slow or idle HTTP/2 connection](http2-slow-sender-never-dropped.md) | `api/http2-slow-sender-never-dropped` | [`MultiplexerTest.aSocketWithNoStreamIsDropped`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [A validator whose disk hangs fills its heap](hung-disk-fills-the-heap.md) | K24, `api/K24-hung-disk-fills-the-heap` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [An image of an archive's disk took the original's hold](image-takes-an-archives-hold.md) | none | [`BootTest`](../../network/node/src/test/java/tollgate/node/host/BootTest.java) |
 | [A stranger's bid spent the seller's coins](import-speaks-for-deployer.md) | `inputs/import-speaks-for-deployer` | [`DeputiesTest.aSendThatStrangersSetOffDoesNotSpeakForTheDeployer`](../../calculus/prover/src/test/java/tollgate/prover/DeputiesTest.java) |
 | [A service that never ends lost its import, and locked its money](import-that-ends-locks-money.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | [`LoadCommandTest.anAuditThatLeavesSomethingOutFails`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
@@ -290,6 +307,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [Closing a Java client can leave `feed.next()` waiting for ever](java-feed-hangs-at-close.md) | `clients/java-feed-hangs-at-close` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
+| [Java's `news` fails with a wait of over a minute](java-news-fails-with-a-long-wait.md) | none | [`HistoryTest.newsWaitsNoLongerThanValidatorsAllow`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [With only followers, Java and `tollgate call` cannot call a service once its first receipt is pruned](java-only-followers-cannot-find-old-service.md) | `clients/java-only-followers-cannot-find-old-service` | [`OneValidatorsWordTest`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
@@ -298,8 +316,11 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
 | [A junk committee change stops all of a validator's reads for 2 s](junk-changes-stop-all-reads.md) | `api/junk-changes-stop-all-reads` | [`ApiTest.junkIsNotChargedAsAChangeOfCommittee`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
+| [The JVM's warnings break `--json`](jvm-warnings-break-json.md) | none | the check of a release in [`tools/test`](../../tools/test) |
 | [The kept names of columns made a sound service too large](kept-names-overflow-the-program.md) | `kept-names-overflow-the-program` | [`ServiceUpgradeTest.theNamesOfAMuchUsedTypeFitItsProgram`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [An archive that was killed in a quiet spell lost cuts below its hold](killed-archive-outruns-its-hold.md) | none | [`LastCopyTest.soDoesOneThatLostPowerInAQuietSpell`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
+| [In `lane.rho`, a confirmation paid a cheap load of the same name](lane-pays-a-decoy.md) | `lane-confirmation-pays-a-decoy` | [`LaneTest.aNameMeansOneLoad`](../../tools/load/src/test/java/tollgate/load/examples/LaneTest.java) |
 | [A large answer ends a validator, freezes its API, or is never sent](large-answers.md) | `guards/batch-answer-out-of-memory`, `guards/large-json-answer-dropped`, `guards/large-receipt-reads-freeze-api`, the lead on JSON `/v1/cuts` | [`HeavyRequestsTest.aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`HeavyRequestsTest.receiptsWhoseJsonExceedsEveryBufferComeInAPageInAStreamAndWithTheirCuts`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`ReservationTest.answersAreMadeInTurnAndNotForThoseWhoHaveLeft`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
 | [One large mint is booked as a release](large-mint-is-no-mint.md) | `ledger/large-mint-leaves-no-mint-item` | [`ItemsTest.aMintOfMostOfASupplyIsAMint`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
@@ -321,10 +342,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A lying leader could leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
 | [Four slips in the machine's own fixes](leads-in-rules-5.md) | none | [`RightPartyTest.norDoesOneKeepAFaultyCloseInTheSameRunFromRetiringIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.aPublishersProgramsThatAreNoVersionsKeepNoneOfEachOthersMessages`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`HeldUpTest.notEvenIfTheStrangerHurriesItOn`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`WholeCallsTest.aRehearsalPassesOverWhatTheCallWill`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [An archive's successor takes a leaver's read error for a denial, and a denial for silence](leaver-misread.md) | `break-saved/leavers-read-error-is-final`, `break-saved/late-leaver-never-read` | [`ChangingCommitteeTest.aLeaverDeniesNothingThatItsDiskMayYetGiveBack`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
+| [An archive gave up on a leaver whose proxy closed in the TLS handshake](leaver-that-closes-in-a-handshake.md) | none | [`LeaverApiTest.aFailedHandshakeIsToldFromAnAddressWhereNothingRuns`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [An archive gave up on a running leaver whose certificate it did not trust](leaver-with-bad-certificate.md) | none | [`BackfillTest.aLeaverWhoseHandshakeFailsIsWaitedForUntilTheOperatorForgoesTheGap`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LeaverApiTest.aFailedHandshakeIsToldFromAnAddressWhereNothingRuns`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [After a reboot, `host start` leaves out an archive that its successor still needs](left-archive-stays-down.md) | `break-saved/host-skips-moved-leaver` | [`FoundingCommandsTest.aHostStartsAnArchiveThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Look-ups whose clients hung up ran a validator out of heap](left-requests-fill-the-heap.md) | `api/left-requests-fill-the-heap` | [`HttpServerTest.aRequestThatHasEndedKeepsNothingOfItsHead`](../../network/api/src/test/java/tollgate/api/http/HttpServerTest.java) |
 | [One liar and two slow validators make a history seem empty, or replay an old payment](liar-and-slow-link-empty-history.md) | `break-clients/liar-and-slow-link-empty-history` | [`HistoryTest.oneLiarAndTwoSlowValidatorsDoNotEndAHistory`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [With only followers, a liar freezes the feed if the honest one is slow](liar-beside-a-slow-follower-freezes-the-feed.md) | none | [`inquiries.txt`](../../vectors/inquiries.txt), which both clients run |
 | [A liar could choose the height of an agreed page of state](liar-chooses-height-of-state.md) | none | [`OneValidatorsWordTest.aLiarDoesNotRaiseTheHeightOfAPageOfState`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "nor is a contract's state" |
 | [A liar could hold one batch of old receipts for two minutes](liar-drips-a-batch.md) | none | [`BackfillTest.aLiarThatDripsAnEndlessBatchGivesWayToTheOthers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesOneThatIsAskedLastBecauseTheOthersWereSilent`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One liar hid all that only the archive keeps](liar-ends-archive-history.md) | `users/liar-ends-archive-history` | [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`HistoryTest.oneLiarHidesNothingThatTheOneArchiveHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar hides nothing that the one archive has" and the next |
@@ -334,6 +357,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
 | [One liar writes fields of `name --json`, and makes `balance` count tokens twice](liar-in-name-and-balance.md) | `clients6/liar-in-name-and-balance` | [`UserCommandsTest.noFieldOfANameIsOneValidatorsToWrite`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`ReadTest.aLiarDoesNotPairWhatIsHeldWithAnOlderBalance`](../../clients/java/src/test/java/tollgate/client/ReadTest.java) |
 | [One validator fills a TypeScript backend's memory, by never ending its answers](liar-keeps-batches-open.md) | `clients/liar-keeps-batches-open` | [`bounds.test.ts`](../../clients/typescript/test/bounds.test.ts) |
+| [One liar lowers the height of an agreed answer to 1](liar-lowers-an-agreed-height.md) | `t-core-lib/lead-height` | [`OneValidatorsWordTest.anAgreedHeightLiesBetweenHonestOnes`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`tally.test.ts`](../../clients/typescript/test/tally.test.ts) |
 | [One liar set the height of a page of state below the least that was asked for](liar-lowers-state-height.md) | `apps/liar-sets-state-height` | [`OneValidatorsWordTest.norLowerItPastTheLeastThatWasAskedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar makes all honest validators ignore one another, and receipts stop for 11 s](liar-makes-honest-ignore-each-other.md) | `consensus/liar-makes-honest-ignore-each-other` | [`HostileTest.falseSumsThatARelayPassesOnCostItNoPeer`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [One liar could make a reader miss receipts that few validators keep](liar-passes-a-crowded-archive.md) | none | [`HistoryTest.aLiarLeadsNoReaderPastAnArchiveThatIsCrowded`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -370,7 +394,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One failed status request makes a follower from `0.0` skip what a live validator keeps](lost-status-skips-archive.md) | `break-clients6/lost-status-skips-archive` | [`HistoryTest.oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [Liars in several regions could make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
+| [After a stall, most expired payments of a client with only followers end as `unknown`](many-expiries-end-unknown.md) | `t-core-lib/lead-expiry` | [`FollowersTest.manyThatExpireTogetherReadEachCutOnce`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java), [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [Held tokens were looked up in quadratic time](many-homes-take-quadratic-time.md) | `kernel/many-homes-take-quadratic-time` | [`HoldsTest`](../../calculus/service-runtime/src/test/java/tollgate/runtime/HoldsTest.java) |
+| [A change that brings in many joiners stalls while a member is down, unless they were given `--format`](many-joiners-wait-for-an-absent-member.md) | none | [`RestoredDisksTest.norDoThreeThatFormattedThemselves`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java). [`ChallengeTest`](../../network/validator/src/test/java/tollgate/validator/epoch/ChallengeTest.java) and [`RestoredDisksTest.restoredJoinersWaitThoughAMemberOfTheEndedEpochIsStillInOffice`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) keep the fork shut |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | [`StrangersTest.itsSendersWordThatItIsARetryEarnsItNothing`](../../network/validator/src/test/java/tollgate/validator/door/StrangersTest.java), [`SubmitTest.aNewcomerSoonGoesBackToADoorThatWasBusyAndNotAlwaysToALiar`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
@@ -388,6 +414,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A validator that missed the change which moved it cannot start](moved-away-cannot-start.md) | `operator/moved-away-cannot-start` | [`MovedValidatorsTest.oneThatMissedTheChangeWhichMovedItListensAtItsNewAddresses`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
 | [A liar with two addresses made readers skip a ready archive](moved-liar-cancels-its-lack.md) | `exchange5/moved-liar-cancels-its-lack` | [`HistoryTest.aLiarWhoGivesAPageAtOneAddressDoesNotCallItPrunedAtAnother`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar with two addresses was both the archive and those who had pruned](moved-liar-counts-twice.md) | `users/moved-liar-counts-twice` | [`HistoryTest.aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar with two addresses" |
+| [A survivor whose folder was moved after `recover` stalled the recovery, and `resume` refused](moved-survivor-stalls-a-recovery.md) | none | [`RestoredDisksTest.unlessTheirOperatorsResumeThem`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [A change of committee undoes a move, or an old move undoes a change](moves-against-changes.md) | `ops/handover-undoes-move`, `ops/move-back-ignored` | [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`MovedValidatorsTest.anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
 | [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | [`DeceptionTest.aSourceShowsWhatHasNoWidth`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`name` shows live code inside a `//` comment, and calls the source verified](name-shows-live-code-as-a-comment.md) | `commands/name-shows-live-code-as-a-comment` | [`DeceptionTest.aCarriageReturnHidesNoCodeInAComment`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
@@ -413,6 +440,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One validator's `unknown` skips the trial of a deployment's tolls](one-denial-skips-toll-check.md) | `apps/lead-toll-probe` | [`TollsTest.oneValidatorsDenialDoesNotPassForATrial`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [One validator chose the error of a read, such as "it never ran"](one-error-is-the-verdict.md) | `apps/liars-error-is-the-verdict`, `apps/liar-blocks-events-from-0`, `break-clients/liars-unknown-is-the-verdict` | [`OneValidatorsWordTest.oneValidatorDoesNotChooseTheErrorOfARead`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [With one of four down, one restart at a handover stalled the network until `resume`](one-restart-at-a-handover-needs-resume.md) | none | [`RestoredDisksTest.oneRestartAtAHandoverWithAMemberDownNeedsNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [With one of four down, one restart as another is replaced stalls the network until `resume`](one-restart-at-a-replacement-needs-resume.md) | none | [`RestoredDisksTest.norDoesOneAtAReplacement`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Disks restored from before a committee grew went on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.aQuorumOfCopiesNeedsItsOperatorsWordThoughAllHaveAnswered`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`ResumeTest.anImageIsKnownToBeOldWhereverOnItsMachineItIsStarted`](../../tools/cli/src/test/java/tollgate/cli/network/ResumeTest.java), [`VoteMarkTest`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [One long run shuts out all payments on small disks, though its receipts fit](one-run-halts-small-disks.md) | `break-core/one-run-halts-small-disks` | [`SmallDiskTest.oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [With `--validator`, a contract cannot be called once its first receipt is pruned](one-validator-old-name.md) | `break-clients/one-validator-old-name` | [`OldNameTest`](../../tools/cli/src/test/java/tollgate/cli/user/OldNameTest.java) |
@@ -423,6 +451,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Empty programs that declare a few open names hold up everyone who declares one](open-names-queue-stalls.md) | `break-heap/open-names-queue-stalls` | [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
 | [The OpenAPI document rejects every short receipt](openapi-forbids-short-receipts.md) | `api/openapi-forbids-short-receipts` | [`ApiTest.aShortReceiptIsDescribed`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
+| [The compiler refused sound sources that pay under an `if`](optional-payments-refused.md) | none | [`MovesTest.aPaymentIsOptionalIfItIsOfNothingOrNoAmountDecides`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [The clients failed in ordinary set-ups](ordinary-set-ups.md) | `url-password-not-sent`, `replace-drops-owner`, `node-timer-overflow`, `underscore-host`, `first-address-only`, `expired-certificate-unsaid`, `start-cache-machine-code`, `proxy-holds-events`, `proxy-breaks-names` | [`EndpointTest.java`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`TextFileTest.java`](../../network/schema/src/test/java/tollgate/schema/TextFileTest.java), [`AddressComplaintsTest.java`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java), [`ApiExceptionTest.java`](../../clients/java/src/test/java/tollgate/client/ApiExceptionTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [The followers of devnet and host were strangers to their own validators](own-followers-are-strangers.md) | none | [`FollowCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
@@ -497,12 +526,14 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restarted with its source, a follower says ready and shows a balance from before payments that it confirmed](restarted-follower-shows-old-balance.md) | `record/restarted-follower-shows-old-balance` | [`FollowersTest.oneThatRestartsWithItsSourceIsNeverReadyBelowWhatItHasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [An archive that has left serves no history after a restart unless it is fed, and its successor gives the receipts up](restarted-leaver-serves-no-history.md) | `operator/restarted-leaver-serves-no-history` | [`VotingArchiveTest.oneThatHasLeftShowsItsHistoryAfterARestartThoughNoOneFeedsIt`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [A leaver that missed its handover took its peer port again at each start, and its successor exited](restarted-leaver-takes-its-port-back.md) | none | [`RunbooksTest.aLeaverThatMissedItsHandoverLetsGoOfItsPeerPort`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aSuccessorStartsWhileItsLeaverStillHoldsThePeerPort`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Restarts let a validator fill a short disk, and halt](restarts-fill-a-short-disk.md) | `restarts-fill-a-short-disk` | [`SmallDiskTest.restartsForgiveNoDebt`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [A restored archive overwrites a whole file of cuts with its older copy](restored-archive-overwrites-its-cuts.md) | `followers/restored-archive-overwrites-its-cuts` | [`LastCopyTest.anOlderCopyOfAFileOfCutsDoesNotReplaceIt`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A restored joiner formatted itself again, erased its trace, and forked history](restored-joiner-formats-itself.md) | none | [`RunbooksTest.aKeyWhoseMachineSawItVoteDoesNotSeemNew`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFollowerThatFormatsItselfIsNeverPresumedNew`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Three joiners that were restored file by file formatted themselves as originals, and forked history](restored-mark-passes-for-new.md) | none | [`NewKeyMarkTest.aMarkThatIsRestoredBesideItsKeyCountsForNothing`](../../network/node/src/test/java/tollgate/node/config/NewKeyMarkTest.java), [`NewKeyMarkTest.norIsABackupOfHardLinks`](../../network/node/src/test/java/tollgate/node/config/NewKeyMarkTest.java) |
 | [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [A retired name locks what a service collects](retired-name-locks-collected-money.md) | `plain/retired-name-locks-collected-money` | [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
@@ -522,7 +553,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A scenario passed lines that did not hold](scenario-passes-wrongly.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [One bad file stopped all scenarios, and some results could not be written](scenario-stops-at-one-file.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [The seller of the shipped sealed auction picks the price](sealed-auction-seller-picks-the-price.md) | `contracts/sealed-auction-seller-picks-the-price` | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java), with `sealed-auction.scenario` |
+| [In the plain sealed auction, a bid that was opened during the close escaped its forfeit](sealed-bid-escapes-its-forfeit.md) | `plain-sealed-bid-escapes-its-forfeit` | [`SealedAuctionTest.aBidThatIsOpenedAsTheAuctionClosesStillForfeits`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
+| [The seller of the sealed service could leave no time to reveal, and take every stake](sealed-seller-takes-every-stake.md) | `sealed-seller-takes-every-stake` | [`sealed-auction.scenario`](../../examples/services/sealed-auction.scenario), "there is always a minute to reveal" |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`secp256k1Verify` accepts forged signatures](secp256k1-does-not-hash.md) | `contracts/secp256k1-does-not-hash` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "secp256k1Verify takes a hash that the code works out" |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
@@ -532,6 +565,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [Bytes that `deploy` refuses pass by way of a file](sign-and-submit-pass-what-deploy-refuses.md) | none | [`AuditTest`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [`sign --network test` signs a payment for another network](sign-ignores-the-named-network.md) | `commands/sign-ignores-the-named-network` | [`DeceptionTest.aFileIsSignedOnlyForTheNamedNetwork`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [`sign` says that a file posts the agreed upgrade, and it posts other code](sign-names-other-code-than-it-posts.md) | `commands/sign-names-other-code-than-it-posts` | [`DeceptionTest.signNamesTheCodeThatTheUpgradeIsGiven`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`DeceptionTest.noByteOfADeploymentChangesUnseen`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
@@ -557,6 +591,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A true source was called false if it used what an upgrade had added](source-differs-after-an-upgrade.md) | none | [`TermsTest.aSourceMayCallWhatAnUpgradeHasAdded`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
 | [A sponsor paid a user's bond](sponsor-pays-bond.md) | `sponsor-pays-bond` | [`SponsoringTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A squatter on an open name still voided a close, by a toll that has no value](squatters-toll-voids-close.md) | `break-machine/squatters-toll-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [The prover missed places where a fault loses something](stakes-missed.md) | `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`, `break-prover/second-key-hides-custody`, `break-prover/full-log-locks-pot` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -582,6 +617,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Anyone can stop a validator from ever freeing its cuts and its state's log](stranger-pins-old-snapshot.md) | `storage/stranger-pins-old-snapshot` | [`HearsayTest.aStrangerKeepsASnapshotForTenMinutesAndNoLonger`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [Strangers make an accepted run fault as `no-room`](strangers-cause-no-room.md) | `ledger/N1-strangers-cause-no-room`, N1 | [`CreditTest.howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed`](../../ledger/state/src/test/java/tollgate/state/CreditTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
+| [A stranger could lock the pay of two load boards, and shut the buyer out of the manual's `hold.rho`](strangers-lock-three-examples.md) | none | [`LaneTest.aShipperRefusesAClaimThatWouldLockItsPay`](../../tools/load/src/test/java/tollgate/load/examples/LaneTest.java), [`LargeContractsTest`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java), [`manual.scenario`](../../tools/cli/src/test/resources/manual.scenario) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [`committee submit` gave up before its timeout, though the change had passed](submit-gives-up-at-a-silence.md) | none | [the witness's round `handover-blackout`](../../tools/witness/witness/nemesis.py) |
 | [A successor that follows exits with 70 if the leaver still holds its peer port](successor-halts-on-leavers-port.md) | none | [`MeshTest.aSuccessorTakesItsPortOnceTheLeaverLetsGo`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
@@ -591,6 +627,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
+| [The Java client's test clock stepped while a request was under way](test-clock-steps-beside-a-compiler.md) | none | [`IdleClockTest`](../../clients/java/src/test/java/tollgate/client/IdleClockTest.java) |
 | [Limits of stack and time, and a test of copies, were loosened when they failed now and then](tests-loosened-for-busy-machines.md) | K58 | [`HostileTest.checkingAServiceNeedsLittleStackUnderEachCompiler`](../../tools/hostile/src/test/java/tollgate/hostile/HostileTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`tools/upgrade`](../../tools/upgrade) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [Four tests of 0.6.0 were weaker than those that they replaced](tests-that-their-authors-weakened.md) | K60 | [`FloodTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`ChangingCommitteeTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java) |
@@ -630,6 +667,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A slow copy of a running 0.4.0 validator goes unnoticed, and a folder made under a fast clock seems a copy](unmarked-folders-misjudged.md) | `break-saved7/fast-clock-upgrade-seems-copied` | [`DataFolderTest.anEarlierReleasesFolderIsNeitherCalledACopyNorKnownToBeNone`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aFolderFromBeforeTheMarksIsNoSurvivorUntilItsOperatorVouchesForIt`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
 | [A left archive that restarted on an empty folder made its successor say ready](unmounted-leaver-denies.md) | `ops4/unmounted-leaver-denies` | [`ChangingCommitteeTest.norDoesOneThatStartsOnAnEmptyFolder`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
+| [One unpublished import hides the flaws that the others show](unpublished-import-hides-the-others.md) | none | [`AuditTest.anUnpublishedImportDoesNotHideAnothersFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`AuditTest.aNamesPresentCodeDoesNotVouchForAnotherPin`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
@@ -642,10 +680,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An upgrade could not do without an import](upgrade-needs-its-imports.md) | none | [`ServiceUpgradeTest.newCodeMayStopUsingItsImportsThoughTheyHaveGone`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [After an upgrade, calls to two contracts of one program cut into each other](upgrade-splits-calls.md) | `programs4/upgrade-splits-calls` | [`PassedCallsTest.anUpgradeToTheSameBodyKeepsShortCallsWhole`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [The documented upgrade stops every archive, and loses the cuts after the switch](upgrade-stops-every-archive.md) | none | [`LastCopyTest.anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
+| [`upgrade` refuses `PUBLISHER@ID`](upgrade-takes-no-pin.md) | none | [`DeceptionTest.aPinBindsEveryCommandThatTakesAName`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [In an upgrade, anyone passes a test of the caller](upgrade-wrong-caller.md) | `programs/upgrade-wrong-caller` | [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [Upgrades and births checked every import's program, for no ticks](upgrades-check-their-imports.md) | `kernel/upgrading-timers-stall-for-good`, `kernel/grown-imports-stall-cuts` | [`ServiceWorkTest.anUpgradeChecksNoProgramOfItsImports`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java), [`ServiceWorkTest.norDoesABirthWhoseImportsHaveGrown`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A validator ends a wait with `pending`, seconds after the deployment's receipt](validator-says-pending-of-what-has-run.md) | none | [`PendingTest`](../../network/api/src/test/java/tollgate/api/PendingTest.java), [`LateCopiesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LateCopiesTest.java) |
 | [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`WorkTest.theChecksOfContractsOnOneStateTakeAtMostCubicWork`](../../calculus/prover/src/test/java/tollgate/prover/check/WorkTest.java) |
 | [`verify` passes a saved balance into which another purse's assets were pasted](verify-passes-anothers-assets.md) | `commands/verify-passes-anothers-assets` | [`DeceptionTest.anothersAssetsDoNotVerify`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`verify` prints a forged payment as verified, and exits with 0](verify-prints-a-forged-receipt.md) | `commands/verify-prints-a-forged-receipt` | [`DeceptionTest.aFieldsNameDoesNotPassForAVerdict`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
@@ -655,6 +695,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Plain code read large cells through a view, for no ticks](views-read-cells-for-nothing.md) | `plain/view-reads-of-a-big-cell-stall-all` | [`ServiceWorkTest.plainCodeIsChargedForTheCellsThatAViewReads`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | [`BackfillTest.aNamedSourceIsWaitedForUntilItAnswers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [An archive that started as a member, on an empty disk, kept no deployments](voting-archive-starts-without-cuts.md) | none | [`VotingArchiveTest.soDoesOneThatVotesFromAnEmptyDisk`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
