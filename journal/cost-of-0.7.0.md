@@ -32,3 +32,16 @@ Both times the median CPU of services was 4 or 5% higher, which is inside 0.6.0'
 | Seconds that the machine waited for its host's cores | 1, 2, 196 | 0, 66, 128 |
 
 The host became busy halfway, so only the first pair compares like with like, and it shows no cost. The run of 1,197 ms missed the tool's bound, with none unserved.
+
+## Near the limit
+
+These runs have 2 million purses, and 60 s of services at 8,000 a second after 60 s of warming up. That is the target for one core.
+
+| Three runs each | 0.6.0 | `ad49cf1a` |
+|---|---|---|
+| p99, ms | 729, 754, 604 | **5,307**, 774, 567 |
+| The worst region's | 766, 776, 637 | **8,353**, 813, 580 |
+| µs | 102, 106, 100 | 110, 101, 100 |
+| Seconds that the machine waited for its host's cores | 0, 1, 0 | 20, 1, 1 |
+
+None was unserved. The slow run was the only one whose host was busy. We did not show that this was its cause.

@@ -22,7 +22,17 @@ Two leads were true, and are mended: an upgrade of a service with no source [swa
 - **The operator's procedures** held for the upgrade, going back to 0.6.0 (which exits after the switch), a replaced disk, a restored backup, `resume`, a recovery and a replaced archive.
 
 Five more then tried the fixes that followed, and broke most of them at least once. Items added up over 10,000 receipts, none of 32,000 replayed ids ran twice, and 52 rounds of faults at handovers lost no receipt.
-No one has tried a real limit on memory, a lying member on real processes, a long soak, or the runbook's moving of a validator. The examples were searched for thefts only by reading, and the plain ones not at all.
+
+## Three more, on `ad49cf1a`
+
+- **A third record** had 179,986 requests in 30 rounds, and judged 69 promises. It had no fork, lost receipt or wrong balance. It flagged four promises. A liar chose a view's height, and a restarted node said `pending` of what had run: both are fixed. On busy cores, submissions took up to 46 s, and a TypeScript stream lagged until it was `pruned`.
+  The core held under drift, twins, four liars of 13, corrupting proxies and 200 s of overload. Given 1 GiB, a validator peaked at 959 MiB.
+- **The operator's procedures** held for three rolling upgrades with faults at the switch, moving a validator, `follow --format` and `host resume`. Archives lost cuts in two ways, which are fixed.
+- **The examples** were attacked on a devnet. Three could be cheated and three locked, and all six are mended. Some trust a party by design: `load-board.rho` pays a carrier unless the shipper objects, the manual's `jobs` pays a worker on its word, and a founder can pledge the rest of its own `fund`'s goal.
+  The manual's `bank`, the freight board's contracts, a disputed escrow and the frozen end of `asset-auction.rho` were only read.
+
+Four more then tried the fixes that followed, and made 13 finds. One of them read the argument for [a joiner's nonce](../network/validator/src/main/java/tollgate/validator/epoch/Challenge.java), and found it sound. TypeScript refused 15 kinds of forged certificate.
+No one has tried an enforced limit on memory, or a long soak.
 
 ## Changed tests that others checked
 
@@ -44,8 +54,13 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - **Consensus's `RecoveryTest`** had gone from four copies of four to one of ten. It has four of four again: they cast no vote for 30 s, are vouched for, and become ready.
 - **`HandoverCrashTest`'s** guarded wait had fallen from 15 s to 9 s. It now asserts that the old images vote in no view until they enter epoch 1, which takes 2.1 s, nor in the 9 s after.
 - **`PlantedBugsTest`'s relay case** plants two bugs, so either might have failed its story. A control shows that the story passes with only `Bypass` disabled.
+- **`RunbooksTest`'s token, the auctions' scenarios, `HostileTest`, `SubmitTest`, `tools/handover-mixed`, the saved pin of `bindings.test.ts`, the browser tests, `work.test.ts` and both tests of inquiries** are as strict as before, by two other models' reading. They found the next four looser.
+- **`TollsTest`** would have taken a timeout for a refusal, and has its assertion again.
+- **`FeedTest`** no longer checks that a later call cancels a pending future, since `next()` is none.
+- **The soundness model** asks the runtime's own `TimedMethods` whether a timer may move the end, so it does not check that analysis.
+- **`tools/within`** stretches its limit by the whole host's load, so it is strict only on a quiet machine.
 
-## Leads that no one has followed
+## Leads, and what came of them
 
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes. Tests showed both, and [both](bugs/dead-kept-connection-fails-a-source.md) are [fixed](bugs/leaver-that-closes-in-a-handshake.md).
@@ -67,3 +82,6 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - After a flipped bit, a validator served a wrong balance before it noticed the drift. We repeated that in a real validator's memory. Its proof fails: both clients called it a `false-answer` and got the true balance from another, and `tollgate balance` was right 16 times of 16. Plain HTTP, and so the explorer, gives that validator's word.
 - A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`. It [now does](bugs/explorer-gives-up-on-busy.md).
 - Two former liars logged `TWIN` with no twin running. By reading, the alarm was right: `--may-lie` signs votes behind the voter's back, and a certificate then holds one that it did not cast. We found no way to accuse an honest validator so. `Voter.cast` records each vote before it signs, a nomination is a ballot of view 0, a process keeps one TLS certificate, and peers' word takes more than can lie.
+- With only followers, one of them hung, `unknown` took 30 s. In a crowd of 200 readers of history, another address once got `busy` on four of five tries.
+- A flaw that depends only on an unpublished import passes as `unchecked`, and Java's `Draft` looks no imports up.
+- No one has run a liar against `Orphans`, twins beside a joiner's nonce, or a move of validators under a voting archive.
