@@ -37,7 +37,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
 | [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [Two Java tests failed on two cores, and the whole suite has not run there since](tests-on-two-cores.md) | K56 | `taskset -c 0,1 ./tollgate test java` |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, `andByAllThatItPaysOut`, and `alsoIfThePotIsInAnotherMessage` for what is open |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
@@ -629,6 +628,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [The Java client's test clock stepped while a request was under way](test-clock-steps-beside-a-compiler.md) | none | [`IdleClockTest`](../../clients/java/src/test/java/tollgate/client/IdleClockTest.java) |
 | [Limits of stack and time, and a test of copies, were loosened when they failed now and then](tests-loosened-for-busy-machines.md) | K58 | [`HostileTest.checkingAServiceNeedsLittleStackUnderEachCompiler`](../../tools/hostile/src/test/java/tollgate/hostile/HostileTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`tools/upgrade`](../../tools/upgrade) |
+| [Two Java tests failed on two cores](tests-on-two-cores.md) | K56 | `taskset -c 0,1 ./tollgate test java` |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [Four tests of 0.6.0 were weaker than those that they replaced](tests-that-their-authors-weakened.md) | K60 | [`FloodTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`ChangingCommitteeTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java) |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |

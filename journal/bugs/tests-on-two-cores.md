@@ -1,7 +1,7 @@
-# Two Java tests failed on two cores, and the whole suite has not run there since
+# Two Java tests failed on two cores
 
 - Ids: K56
-- Status: open
+- Status: fixed
 - Found by: a model developer, on 0.6.0
 - Test: `taskset -c 0,1 ./tollgate test java`
 
@@ -16,4 +16,6 @@
 
 No test of the client failed. The one that did was `CrowdedStreamsTest`, which expected the last stream opened to be the one crowded out. It was changed between the two runs to look among all.
 
-**Left.** The command's tests, which use the real clock too, and all that only compute.
+**The whole suite** of `ad49cf1a` then ran on two cores, beside other work: 6,539 passed and none failed, in 83 minutes.
+
+**Fix.** `IdleClock` [could still step early](test-clock-steps-beside-a-compiler.md), while the JIT compiled. That is mended too.
