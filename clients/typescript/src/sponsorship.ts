@@ -47,6 +47,9 @@ function useOf(
   // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
   const drawn = readHeader(program).draws.find(isOwn);
   if (drawn === undefined) {
+    const { signers } = intent;
+    if (isOwn(0) && signers.length > 1 && signers.every((key) => owns(intent, 0, key)))
+      return "all who sign own the paying purse, so the program speaks for it";
     // A service or an atomic block may speak for any purse but the payer, with no draw.
     const canSpeak =
       program[0] === SERVICE_VERSION && intent.purses.some((_, purse) => purse > 0 && isOwn(purse));

@@ -38,6 +38,17 @@ test("a sponsor pays for fuel, but lends no purse and no voice", async () => {
   assert.throws(() => posing.sponsoredBy(sponsor), /speak for the sponsor/);
 });
 
+test("a co-signer lends a shared purse's voice only if it says so", async () => {
+  const plain = await net.build("plain", net.write("plain.rho", "Nil"));
+  const written = plain.call(net.network, {
+    signers: [user, sponsor.publicKey],
+    purses: { payer: new Purse(1, [user, sponsor]) },
+  });
+  const asked = Deployment.parse(written.toText());
+  assert.throws(() => asked.signedBy(sponsor), /speaks for/);
+  assert.deepEqual(asked.fundedBy(sponsor).awaitedSigners, []);
+});
+
 test("an atomic block does not speak for its sponsor", async () => {
   const block = await net.build(
     "block",

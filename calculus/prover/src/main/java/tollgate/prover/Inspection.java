@@ -96,13 +96,15 @@ public final class Inspection {
    */
   public static Optional<Unproved> objectionToBuilt(
       VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
-    return objection(() -> Subject.built(program, imported, Publishers.JUDGED));
+    return objection(() -> Subject.built(program, imported, Publishers.JUDGED))
+        .or(() -> new CarriedSource(program, imported).objection());
   }
 
   /** Why it might, if no one can tell which programs the other imports were pinned to. */
   public static Optional<Unproved> doubtAboutBuilt(
       VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
-    return objection(() -> Subject.built(program, imported, Publishers.ANY));
+    return objection(() -> Subject.built(program, imported, Publishers.ANY))
+        .or(() -> new CarriedSource(program, imported).doubt());
   }
 
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */

@@ -34,11 +34,18 @@ final class ServiceProver implements ServiceImport.Resolver {
   private static final int PATHS_MAX = 256;
 
   private final Options options;
+  private final boolean assumesPools;
   private final Map<String, Compilation> files = new HashMap<>();
   private final List<String> reading = new ArrayList<>();
 
   ServiceProver(Options options) {
+    this(options, false);
+  }
+
+  /** With {@code assumesPools}, a plain import whose program is not known is taken to pool. */
+  ServiceProver(Options options, boolean assumesPools) {
     this.options = options;
+    this.assumesPools = assumesPools;
   }
 
   Attempt prove(String text) {
@@ -141,7 +148,7 @@ final class ServiceProver implements ServiceImport.Resolver {
           new ImportSpec(wanted.name(), wanted.label(), wanted.suffixParameter(), file);
       return new ServiceImport.PlainName(
           linker.typeOf(spec, tollgate.kernel.Position.NONE),
-          linker.publisher(spec).map(Publisher::new).filter(Publisher::hasPools).isPresent());
+          linker.publisher(spec).map(Publisher::new).map(Publisher::hasPools).orElse(assumesPools));
     } catch (Objection e) {
       throw new ServiceImport.NotFoundException(String.valueOf(e.getMessage()), e.advice());
     }

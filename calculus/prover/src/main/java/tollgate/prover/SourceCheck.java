@@ -112,7 +112,7 @@ public enum SourceCheck {
         "");
   }
 
-  private static Optional<ChannelType> typeOf(ImportSpec spec, Header header) {
+  static Optional<ChannelType> typeOf(ImportSpec spec, Header header) {
     return header.imports().stream()
         .filter(it -> it.name().equals(spec.name()))
         .map(Header.Import::type)

@@ -81,6 +81,9 @@ public final class Sponsorship {
                 : "a purse that the program draws on is the sponsor's");
       }
     }
+    if (intent.isJoint() && isOwn.test(0)) {
+      return Optional.of("all who sign own the paying purse, so the program speaks for it");
+    }
     // A service or an atomic block may speak for any purse but the payer, with no draw.
     return program.direct() != null && IntStream.range(1, intent.purses().size()).anyMatch(isOwn)
         ? Optional.of("the program can speak for a purse of the sponsor's")

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
@@ -87,9 +88,18 @@ public final class Subject {
     Map<Integer, Publisher> known = new HashMap<>();
     imported.forEach((index, code) -> known.put(index, new Publisher(new Handouts(code))));
     subject.publishers =
-        (name, test) -> {
-          Publisher publisher = known.get(names.indexOf(name));
-          return publisher == null ? others.mayBe(name, test) : test.test(publisher);
+        new Publishers() {
+          @Override
+          public boolean mayBe(int name, Predicate<Publisher> test) {
+            Publisher publisher = known.get(names.indexOf(name));
+            return publisher == null ? others.mayBe(name, test) : test.test(publisher);
+          }
+
+          /** What is assumed counts as known, or no doubt would come of it. */
+          @Override
+          public boolean is(int name, Predicate<Publisher> test) {
+            return mayBe(name, test);
+          }
         };
     return subject;
   }

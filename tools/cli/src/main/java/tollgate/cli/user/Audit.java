@@ -11,11 +11,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import tollgate.cli.Failure;
+import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
-import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
+import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
 import tollgate.prover.check.Checks;
@@ -29,26 +30,44 @@ import tollgate.prover.check.Checks;
  */
 record Audit(
     Optional<Unproved> flaw, Optional<Unproved> importsDoubt, Optional<Unproved> supplyDoubt) {
-  static final Audit WAIVED = new Audit(Optional.empty(), Optional.empty(), Optional.empty());
+  private static final Audit WAIVED =
+      new Audit(Optional.empty(), Optional.empty(), Optional.empty());
   private static final String SUPPLY_ADVICE =
       "Nothing was sent or written. Whether this program's arithmetic can overflow depends on the network's supply, which only a validator can tell. Reach one, or divide a count of tokens before multiplying it. To go on unchecked, add --allow-faults.";
 
   /**
+   * What the command has learned of a deployment already.
+   *
+   * @param isProved whether the prover has just checked its source. A {@code from} file may have
+   *     misled it, so that settles nothing for a program with imports
+   */
+  record Known(boolean isProved, Map<Name, Published> names) {
+    static final Known NOTHING = new Known(false, Map.of());
+  }
+
+  /**
    * Judges it as of now.
    *
-   * @param cameBuilt false if the prover has just checked the program, from its source
+   * @param allowsFaults true to check only that it was built for the imports that it pins
    * @param mustAsk false to do without a network that is not in reach
+   * @throws Failure if it was built for others
    */
-  static Audit of(
-      Deployment deployment, Call call, boolean cameBuilt, Target target, boolean mustAsk)
+  static Audit of(Call call, Known known, boolean allowsFaults, Target target, boolean mustAsk)
       throws IOException {
     BooleanSupplier isOnline = () -> mustAsk || target.isInReach();
     VerifiedProgram program = call.program();
     List<Hash> pins = call.intent().imports().stream().map(Import::pin).toList();
-    Map<Integer, VerifiedProgram> imported =
-        cameBuilt && !pins.isEmpty() && isOnline.getAsBoolean()
-            ? TollProbe.imported(deployment, target.session())
-            : Map.of();
+    boolean needsImports = !pins.isEmpty() && (!allowsFaults || program.program().direct() != null);
+    PinnedImports pinned =
+        needsImports && isOnline.getAsBoolean()
+            ? PinnedImports.of(call.intent().imports(), known.names(), target.session())
+            : PinnedImports.NONE;
+    pinned.requireNames(call);
+    if (allowsFaults) {
+      return WAIVED;
+    }
+    Map<Integer, VerifiedProgram> imported = pinned.programs();
+    boolean isSettled = known.isProved() && pins.isEmpty();
     LongFunction<Optional<Unproved>> ofArguments =
         offlineSupply ->
             Inspection.objectionToArguments(
@@ -56,18 +75,25 @@ record Audit(
                 () -> isOnline.getAsBoolean() ? supplyOf(target) : offlineSupply,
                 System.currentTimeMillis());
     Optional<Unproved> flaw =
-        (cameBuilt ? Inspection.objectionToBuilt(program, imported) : Optional.<Unproved>empty())
+        (isSettled ? Optional.<Unproved>empty() : flawOfCode(program, imported))
             .or(() -> Inspection.objectionToPins(program, pins))
             .or(() -> ofArguments.apply(1));
     if (flaw.isPresent()) {
       return new Audit(flaw, Optional.empty(), Optional.empty());
     }
     Optional<Unproved> ofImports =
-        cameBuilt && imported.size() < pins.size()
+        imported.size() < pins.size()
             ? Inspection.doubtAboutBuilt(program, imported)
             : Optional.empty();
     return new Audit(
         flaw, ofImports, mustAsk ? Optional.empty() : ofArguments.apply(Checks.SUPPLY_MAX));
+  }
+
+  /** The part that needs no arguments, which build applies too. */
+  static Optional<Unproved> flawOfCode(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    return Inspection.objectionToBuilt(program, imported)
+        .or(() -> TollProbe.underpaidSend(program, imported));
   }
 
   static long supplyOf(Target target) {

@@ -81,9 +81,7 @@ final class BuildCommand implements Action {
   /** No client will see its imports, so a doubt counts as a flaw if a network could settle it. */
   private Optional<Unproved> flawOf(BuiltProgram built, Console console) throws IOException {
     var imported = linking.imported(built, target);
-    Optional<Unproved> flaw =
-        Inspection.objectionToBuilt(built.program(), imported)
-            .or(() -> TollProbe.underpaidSend(built.program(), imported));
+    Optional<Unproved> flaw = Audit.flawOfCode(built.program(), imported);
     if (flaw.isPresent()) {
       return flaw;
     }

@@ -56,16 +56,11 @@ final class DeployCommand implements Action {
       linking.addTo(draft, built, target, party.caller(), signing.recipients);
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
-      linking.requireNames(
-          call.program().program(), call.intent().imports(), signing.out == null, target);
       signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
-      boolean isChecked = !linking.proving.allowsFaults;
-      if (isChecked) {
-        audit(call, deployment, target).rows().forEach(console::progress);
-      }
+      audit(call, target).rows().forEach(console::progress);
       if (signing.out == null) {
-        if (isChecked) {
+        if (!linking.proving.allowsFaults) {
           TollProbe.check(deployment, built.program(), target.session());
         }
         Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
@@ -78,12 +73,13 @@ final class DeployCommand implements Action {
     }
   }
 
-  private Audit audit(Call call, Deployment deployment, Target target) throws IOException {
-    boolean cameBuilt = file.toString().endsWith(BuiltProgram.EXTENSION);
-    Audit audit = Audit.of(deployment, call, cameBuilt, target, signing.out == null);
+  private Audit audit(Call call, Target target) throws IOException {
+    boolean isProved = !file.toString().endsWith(BuiltProgram.EXTENSION);
+    Audit.Known known = new Audit.Known(isProved, linking.lookedUp());
+    Audit audit = Audit.of(call, known, linking.proving.allowsFaults, target, signing.out == null);
     if (audit.supplyDoubt().isPresent()) {
       // Its author can still mend the arithmetic, so no file is written in doubt.
-      audit = Audit.of(deployment, call, cameBuilt, target, true);
+      audit = Audit.of(call, known, false, target, true);
     }
     Unproved why = audit.flaw().orElse(null);
     if (why != null) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.protocol.Call;
-import tollgate.protocol.Deployment;
 import tollgate.prover.Unproved;
 
 /** Applies the prover's checks to a deployment file, which any release may have written. */
@@ -17,8 +16,8 @@ final class Flaws {
       description = "Go on though deploy would refuse its program as unsafe.")
   boolean areAllowed;
 
-  Audit audit(Deployment deployment, Call call, Target target, boolean mustAsk) throws IOException {
-    return areAllowed ? Audit.WAIVED : Audit.of(deployment, call, true, target, mustAsk);
+  Audit audit(Call call, Target target, boolean mustAsk) throws IOException {
+    return Audit.of(call, Audit.Known.NOTHING, areAllowed, target, mustAsk);
   }
 
   static Failure failureOf(Unproved why) {

@@ -24,13 +24,11 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.Direct;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
-import tollgate.prover.Inspection;
 import tollgate.prover.Prover;
 import tollgate.schema.TextFile;
 
@@ -71,16 +69,18 @@ final class Linking {
                         .flatMap(Published::running))
             .withOpenNames(once(name -> typeBy(target, each -> each.openName(name))))
             .withRegistry(once(uri -> typeBy(target, each -> each.registered(uri))));
-    return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
-  }
-
-  void addTo(Draft draft, BuiltProgram built, Target target, Hash caller, Recipients recipients)
-      throws IOException {
+    BuiltProgram built =
+        BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
     for (String name : publishers.keySet()) {
       if (built.imports().stream().noneMatch(each -> each.name().equals(name))) {
         throw Failure.of("bad-arguments", "the program has no import " + name);
       }
     }
+    return built;
+  }
+
+  void addTo(Draft draft, BuiltProgram built, Target target, Hash caller, Recipients recipients)
+      throws IOException {
     arguments.addTo(draft, built.program().program(), recipients, target);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
@@ -102,18 +102,17 @@ final class Linking {
 
   /** By index, the programs of those imports that --import names and the network has. */
   Map<Integer, VerifiedProgram> imported(BuiltProgram built, Target target) throws IOException {
-    Map<Integer, VerifiedProgram> programs = new HashMap<>();
+    Map<Integer, Published> found = new HashMap<>();
     List<String> declared = built.header().imports().stream().map(it -> it.name()).toList();
     for (BuiltProgram.Label label : built.imports()) {
       String given = publishers.get(label.name());
       if (given != null && target.isGiven()) {
         TollProbe.published(nameOf(label, null), target.session().client())
             .filter(it -> References.pin(given).map(it.deployment()::equals).orElse(true))
-            .flatMap(Published::program)
-            .ifPresent(it -> programs.put(declared.indexOf(label.name()), it));
+            .ifPresent(it -> found.put(declared.indexOf(label.name()), it));
       }
     }
-    return programs;
+    return new PinnedImports(found).programs();
   }
 
   /** The hexadecimal in a call's source and arguments that it could pay. */
@@ -180,28 +179,8 @@ final class Linking {
         .map(it -> names.computeIfAbsent(name, _ -> it));
   }
 
-  /** Refuses a program that calls an import's parameters by other names than the import has. */
-  void requireNames(Program program, List<Import> imports, boolean mayLookUp, Target target)
-      throws IOException {
-    for (int i = 0; program.direct() != null && i < imports.size(); i++) {
-      requireNames(program, i, imports.get(i), pinned(imports.get(i), mayLookUp, target));
-    }
-  }
-
-  static void requireNames(Program program, int index, Import wanted, Optional<Published> found) {
-    Direct code = program.direct();
-    Optional<String> how =
-        code == null
-            ? Optional.empty()
-            : found
-                .flatMap(Published::running)
-                .flatMap(it -> Inspection.contradiction(code.imports().get(index), it.program()));
-    if (how.isPresent()) {
-      throw Failure.of(
-          "unknown-import",
-          "this was built for another %s: %s"
-              .formatted(Shown.quoted(wanted.name().label()), how.get()));
-    }
+  Map<Name, Published> lookedUp() {
+    return Map.copyOf(names);
   }
 
   private Optional<Published> pinned(Import wanted, boolean mayLookUp, Target target)

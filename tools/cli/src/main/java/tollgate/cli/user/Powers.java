@@ -62,11 +62,9 @@ final class Powers {
           .warnings()
           .forEach(it -> rows.add(row("warning", it)));
     }
-    for (int i = 0; i < call.intent().imports().size(); i++) {
-      Import wanted = call.intent().imports().get(i);
+    for (Import wanted : call.intent().imports()) {
       Optional<Published> found =
           session.ifPublished(wanted.name(), 0).filter(it -> it.deployment().equals(wanted.pin()));
-      Linking.requireNames(call.program().program(), i, wanted, found);
       rows.addAll(
           found
               .map(it -> Review.warningsAbout(wanted.name().label(), it, session))

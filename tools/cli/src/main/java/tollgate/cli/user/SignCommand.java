@@ -48,7 +48,7 @@ final class SignCommand implements Action {
       Call call = DeploymentFile.callOf(deployment);
       boolean mustAsk = target.path != null;
       List<String> rows = new ArrayList<>(Powers.rows(call, target, mustAsk));
-      Audit audit = flaws.audit(deployment, call, target, mustAsk);
+      Audit audit = flaws.audit(call, target, mustAsk);
       rows.addAll(audit.rows().stream().filter(it -> !rows.contains(it)).toList());
       DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment, audit), rows);
     }

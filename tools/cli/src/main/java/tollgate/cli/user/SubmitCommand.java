@@ -48,7 +48,7 @@ final class SubmitCommand implements Action {
     }
     Session session = sending.target.session();
     try {
-      Audit audit = flaws.audit(deployment, call, sending.target, true);
+      Audit audit = flaws.audit(call, sending.target, true);
       if (audit.flaw().isPresent()) {
         throw Flaws.failureOf(audit.flaw().get());
       }

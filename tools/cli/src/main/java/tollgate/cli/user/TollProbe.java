@@ -1,6 +1,5 @@
 package tollgate.cli.user;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +15,6 @@ import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
-import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
@@ -45,13 +43,6 @@ final class TollProbe {
     if (!Inspection.mayBeUnderpaid(program)) {
       return;
     }
-    // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
-    Unproved why = underpaidSend(program, imported(deployment, session)).orElse(null);
-    if (why != null) {
-      throw Flaws.failureOf(why)
-          .explained(
-              "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
-    }
     for (Effects.Fault fault : faults(deployment, session)) {
       if (UNDERPAID.stream().anyMatch(fault.message()::contains)) {
         String where =
@@ -66,27 +57,21 @@ final class TollProbe {
     }
   }
 
+  /** A dry run fires no timer, and release 0.3.0 built programs that offer nothing there. */
   static Optional<Unproved> underpaidSend(
       VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    if (!Inspection.mayBeUnderpaid(program)) {
+      return Optional.empty();
+    }
     String message = "this send offers less than the toll of the name that it gets";
+    String advice =
+        "Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.";
     return Inspection.underpaidSend(program, List.copyOf(imported.values())).stream()
         .mapToObj(
-            at -> new Unproved("toll-unknown", message, Position.line(at), Position.column(at), ""))
+            at ->
+                new Unproved(
+                    "toll-unknown", message, Position.line(at), Position.column(at), advice))
         .findFirst();
-  }
-
-  /** By index, the programs of those imports whose pinned deployments publish them now. */
-  static Map<Integer, VerifiedProgram> imported(Deployment deployment, Session session) {
-    List<Import> imports = deployment.intent().imports();
-    Map<Integer, VerifiedProgram> programs = new HashMap<>();
-    for (int i = 0; i < imports.size(); i++) {
-      int index = i;
-      published(imports.get(index).name(), session.client())
-          .filter(it -> it.deployment().equals(imports.get(index).pin()))
-          .flatMap(Published::program)
-          .ifPresent(it -> programs.put(index, it));
-    }
-    return programs;
   }
 
   static Optional<Published> published(Name name, Client client) {

@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
+import tollgate.codec.Hash;
+import tollgate.kernel.ProgramCodec;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.schema.JsonValue;
 
 /** What deploy refuses does not pass by way of a file. */
 @Timeout(300)
@@ -20,6 +28,8 @@ class AuditTest {
   private static final String FRONT =
       "import pay new poke in { publish poke | contract poke(@to: Address) = { %s } }";
   private static final String UNSENT = "ab".repeat(32);
+  private static final Path RESOURCES = Desk.ROOT.resolve("tools/cli/src/test/resources");
+  private static final String BANK = " --import save=dev:7 --import pay=dev:7";
 
   @TempDir static Path folder;
   private static Desk desk;
@@ -37,6 +47,8 @@ class AuditTest {
         new pay, pot in { publish pay | pot!(draw(payer, 500)) |
           contract pay(@to: Address) = { if (caller() == deployer()) { for (@all <- pot) { deposit(all, to) } } } }""");
     passes("deploy vault.rho");
+    Files.copy(RESOURCES.resolve("pooling-bank.rho"), folder.resolve("bank.rho"));
+    passes("deploy bank.rho --key dev:7");
     desk.awaitLaggards();
     Files.writeString(folder.resolve("front.rho"), FRONT.formatted("pay!(to)"));
     passes("build front.rho --import pay=dev:0 --allow-faults --no-source --out front.json");
@@ -129,6 +141,103 @@ class AuditTest {
 
     assertThat(call.exitCode() == 0 ? Files.readString(folder.resolve("checked.json")) : call.out())
         .contains("caller-lost");
+  }
+
+  @Test
+  void swappedParametersAreRefusedOnceTheImportIsKnown() throws IOException {
+    String freight = "service \"freight\" ends never { method settle(%s: Nat, %s: Nat) { } }";
+    Files.writeString(folder.resolve("freight.rho"), freight.formatted("carrier", "broker"));
+    passes("deploy freight.rho --out freight.json");
+    Hash id = DeploymentFile.read(folder.resolve("freight.json")).id();
+    Files.writeString(folder.resolve("freight.rho"), freight.formatted("broker", "carrier"));
+    Files.writeString(
+        folder.resolve("settle.rho"),
+        """
+        purse wallet
+        import service freight from "freight.rho"
+        atomic as wallet { freight.settle(1, 9) }""");
+    String deploy = "deploy settle.rho --import freight=dev:0@" + id;
+    passes(deploy + " --out swapped.json");
+    passes("submit freight.json");
+    desk.awaitLaggards();
+
+    for (String step :
+        List.of(
+            "submit swapped.json",
+            "sign swapped.json --network net",
+            deploy,
+            deploy + " --allow-faults")) {
+      assertThat(desk.run(step).err()).as(step).contains("built for another");
+    }
+  }
+
+  @Test
+  void aFromFileDoesNotVouchForThePinnedCode() throws IOException {
+    Files.writeString(
+        folder.resolve("stub.rho"),
+        Files.readString(folder.resolve("vault.rho"))
+            .replace("if (caller()", "emit(\"asked\") | emit(to) | if (to"));
+    Files.writeString(
+        folder.resolve("misled.rho"),
+        FRONT.formatted("pay!(to)").replace("import pay", "import pay from \"stub.rho\""));
+
+    assertThat(desk.run("deploy misled.rho --dry-run --json").out()).contains("caller-lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "service"})
+  void anOldTellerIsNotClearedWhileItsBankIsUnknown(String kind) throws IOException {
+    Files.copy(RESOURCES.resolve(kind + "-teller-of-0.6.0.json"), folder.resolve(kind + ".json"));
+    passes("build %s.json --out %sAgain.json".formatted(kind, kind));
+
+    assertThat(folder.resolve(kind + "Again.json")).content().contains("refusal", "--import");
+  }
+
+  @Test
+  void aBuiltServiceIsRefusedAsItsSourceIs() throws IOException {
+    Files.copy(RESOURCES.resolve("service-teller-of-0.6.0.json"), folder.resolve("teller.json"));
+    passes("deploy teller.json --allow-faults --out pooled.json" + BANK);
+
+    assertRefused("pooled.json", " --network net", "stack-misuse");
+    assertThat(desk.run("deploy teller.json --json" + BANK).errorCode()).isEqualTo("stack-misuse");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/service-without-source-is-not-audited.md",
+      withExceptions = AssertionError.class)
+  void soIsOneThatCarriesNoSource() throws IOException {
+    Path old = RESOURCES.resolve("service-teller-of-0.6.0.json");
+    byte[] whole = JsonValue.read(old, it -> it.get("program").base64());
+    byte[] bare = ProgramCodec.encode(ProgramCodec.decode(whole).withSource(""));
+    Base64.Encoder base64 = Base64.getEncoder();
+    Files.writeString(
+        folder.resolve("bare.json"),
+        Files.readString(old).replace(base64.encodeToString(whole), base64.encodeToString(bare)));
+
+    assertThat(desk.run("deploy bare.json --dry-run --json" + BANK).out()).contains("stack-misuse");
+  }
+
+  @Test
+  void columnsThatOnlyAFromFileNamesAreNoFlaw() throws IOException {
+    Files.writeString(
+        folder.resolve("range.rho"),
+        "service \"range\" ends never { view both(): (low: Nat, high: Nat) { return (1, 2) } }");
+    passes("deploy range.rho --no-source");
+    desk.awaitLaggards();
+    Files.writeString(
+        folder.resolve("low.rho"),
+        "import service range from \"range.rho\"\natomic { return range.both().low }");
+
+    passes("deploy low.rho --out low.json");
+    passes("submit low.json");
+  }
+
+  @Test
+  void buildRefusesAnImportThatTheProgramDoesNotHave() {
+    assertThat(desk.run("build front.json --import pai=dev:0 --out typo.json").err())
+        .contains("has no import pai");
+    assertThat(folder.resolve("typo.json")).doesNotExist();
   }
 
   private static void assertRefused(String file, String network, String code) {

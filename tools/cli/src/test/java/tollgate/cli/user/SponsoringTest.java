@@ -107,6 +107,17 @@ class SponsoringTest {
   }
 
   @Test
+  void aCoSignerLendsASharedPursesVoiceOnlyIfAsked() throws IOException {
+    desk.run("purse new shared.purse --owner dev:1 --owner dev:2 --threshold 1");
+    deploy("Nil", "--key dev:1 --signer dev:2 --payer shared.purse");
+
+    assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("speaks for");
+    assertThat(desk.run("sign out.json --json --key dev:2").errorCode()).isEqualTo(REFUSED);
+    desk.run("sign out.json --key dev:2 --allow-draws");
+    assertThat(written().awaitedSigners()).isEmpty();
+  }
+
+  @Test
   void aLibraryDoesNotDrawOnAnOnlySigner() throws IOException {
     deploy(FROM_WALLET, "--signer dev:2");
     assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("fundedBy");

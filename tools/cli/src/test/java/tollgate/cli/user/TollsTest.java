@@ -143,9 +143,9 @@ class TollsTest {
       withExceptions = AssertionError.class)
   void theLibrarySendsNothingThatCannotPayAToll() throws IOException {
     openKiosk(" --key dev:7");
-    desk.run("deploy customer.json --import open=dev:7 --out unpaid.json");
+    desk.run("deploy customer.json --import open=dev:7 --allow-faults --out unpaid.json");
 
-    assertThat(submittedByLibrary("unpaid.json")).isNotInstanceOf(Fate.Final.class);
+    assertThat(submittedByLibrary("unpaid.json")).isInstanceOf(Fate.Invalid.class);
   }
 
   @Test
@@ -157,7 +157,7 @@ class TollsTest {
     List<Deployment> burst = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       String file = "burst" + i + ".json";
-      desk.run("deploy customer.json --import open=dev:10 --out " + file);
+      desk.run("deploy customer.json --import open=dev:10 --allow-faults --out " + file);
       burst.add(DeploymentFile.read(folder.resolve(file)));
     }
 
@@ -178,8 +178,10 @@ class TollsTest {
   @Test
   void submitTriesTheTollsOfAFileThatHasNotRun() throws IOException {
     openKiosk(" --key dev:6");
-    desk.run("deploy customer.json --import open=dev:6 --out short.json");
+    desk.run("deploy customer.json --import open=dev:6 --allow-faults --out short.json");
 
+    assertThat(desk.run("sign short.json --network net --key dev:0 --json").out())
+        .contains("toll-unknown");
     assertThat(desk.run("submit short.json --json").errorCode()).isEqualTo("toll-unknown");
     assertThat(desk.run("submit short.json --allow-faults").exitCode()).isZero();
     assertThat(desk.run("submit short.json").exitCode()).isZero();
@@ -229,6 +231,8 @@ class TollsTest {
     openKiosk("");
 
     assertThat(desk.run("deploy customer.json --json").errorCode()).isEqualTo("toll-unknown");
+    assertThat(desk.run("deploy customer.json --out no.json --json").errorCode())
+        .isEqualTo("toll-unknown");
     assertThat(desk.run("deploy customer.json --allow-faults --json").exitCode()).isZero();
   }
 
