@@ -95,7 +95,7 @@ public final class Subject {
             return publisher == null ? others.mayBe(name, test) : test.test(publisher);
           }
 
-          /** What is assumed counts as known, or no doubt would come of it. */
+          // What is assumed counts as known, or no doubt would come of it.
           @Override
           public boolean is(int name, Predicate<Publisher> test) {
             return mayBe(name, test);
