@@ -32,6 +32,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
+| [A built service is not checked if its source cannot be compiled again](service-without-source-is-not-audited.md) | none | [`AuditTest.soIsOneThatCarriesNoSource`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
@@ -99,6 +100,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A purse bound to a source that looks up a registered name cannot be spent](bound-purse-locked-by-a-registry-name.md) | `edges/bound-purse-locked-by-a-registry-name` | [`DeceptionTest.aPurseIsNotBoundToAProgramThatLacksARegisteredToll`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A service that 0.6.0 built passed, though its source is refused](built-service-is-not-audited.md) | none | [`AuditTest.aBuiltServiceIsRefusedAsItsSourceIs`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
@@ -125,6 +127,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [In German, French or Spanish a closed pipe counts as a lost answer](closed-pipe-exits-3.md) | `break-clients7/closed-pipe-exits-3` | `test_release` in [`tools/test`](../../tools/test), where the C library's German messages are installed |
 | [A co-signer of a call was not told that its service is upgradable](co-signer-not-told-of-upgrades.md) | `co-signer-not-told-of-upgrades` | [`BooksTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
+| [A co-signer let a plain program speak for a shared purse](co-signer-speaks-for-a-shared-purse.md) | none | [`SponsoringTest.aCoSignerLendsASharedPursesVoiceOnlyIfAsked`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), and [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [Calls are certified as executed, and dropped while their contract's state waits for room](collector-drops-waiting-calls.md) | `ledger/write-dropped-while-run-waits`, the lead on `Exits.takeStranded` | [`CollectorTest.callsWaitForStateThatWaitsForRoom`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -250,6 +253,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
 | [A small past committee could plant false history under a gap](founder-forges-history-under-a-gap.md) | none | [`BackfillTest.aCertificateThatTodaysLiarsCouldHaveMadeProvesNoUnlinkedBatch`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | [`HearsayTest.aSoleFoundersFalseCheckpointStopsOnlyThoseWhoHearItFromMoreThanCanLie`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
+| [`deploy` judged a plain import by its `from` file](from-file-hides-the-real-import.md) | none | [`AuditTest.aFromFileDoesNotVouchForThePinnedCode`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [A stack goes back to its payer in a frozen payment's `else`](frozen-else-loses-the-piece.md) | `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack" |
 | [Frozen money could be pledged to another service](frozen-stack-pledged.md) | none | [`AssetsTest`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
 | [A follower of 1 GiB with TLS passes that when its API is full](full-api-passes-one-gib.md) | none | [`MemorySharesTest`](../../tools/launch/src/test/java/tollgate/launch/MemorySharesTest.java), [`LeastMemoryTest`](../../network/api/src/test/java/tollgate/api/http/LeastMemoryTest.java) |
@@ -619,11 +623,13 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger could lock the pay of two load boards, and shut the buyer out of the manual's `hold.rho`](strangers-lock-three-examples.md) | none | [`LaneTest.aShipperRefusesAClaimThatWouldLockItsPay`](../../tools/load/src/test/java/tollgate/load/examples/LaneTest.java), [`LargeContractsTest`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java), [`manual.scenario`](../../tools/cli/src/test/resources/manual.scenario) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [`committee submit` gave up before its timeout, though the change had passed](submit-gives-up-at-a-silence.md) | none | [the witness's round `handover-blackout`](../../tools/witness/witness/nemesis.py) |
+| [`submit` sent a block with swapped parameters, which `deploy` refused](submit-skips-parameter-names.md) | none | [`AuditTest.swappedParametersAreRefusedOnceTheImportIsKnown`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), and [`TollsTest.submitTriesTheTollsOfAFileThatHasNotRun`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [A successor that follows exits with 70 if the leaver still holds its peer port](successor-halts-on-leavers-port.md) | none | [`MeshTest.aSuccessorTakesItsPortOnceTheLeaverLetsGo`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [An archive's successor that caught up as a follower does not wait for the leaver, and is ready without the old receipts](successor-that-followed-does-not-wait.md) | `operator/successor-that-followed-does-not-wait` | [`BackfillTest.whatAFollowerGaveUpIsAwaitedFromLeaversOnceItJoins`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
 | [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | `./tollgate test replay4 replay5 replay6`, through [`tools/record-tapes`](../../tools/record-tapes) |
 | [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
+| [`build` cleared an old teller whose bank was not known](teller-raises-no-doubt.md) | none | [`AuditTest.anOldTellerIsNotClearedWhileItsBankIsUnknown`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [The Java client's test clock stepped while a request was under way](test-clock-steps-beside-a-compiler.md) | none | [`IdleClockTest`](../../clients/java/src/test/java/tollgate/client/IdleClockTest.java) |
