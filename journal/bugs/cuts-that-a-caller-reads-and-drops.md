@@ -17,7 +17,7 @@
 | Lists that notice when they are read | Tried. This bug, and lists whose contents depend on the order of reading |
 | Remove `next()` and `height()` | It breaks every loop of `next().join()`, and those are safe |
 
-**Cost.** A program that chains stages on `next()`, or keeps it in a `CompletableFuture`, must pass its height. The compiler finds each. `next().handle(f)` still compiles, but now blocks.
+**Cost.** A program that chains stages on `next()`, or keeps it in a `CompletableFuture`, must pass its height. The compiler finds each. `next().handle(f)` still compiles, but now blocks, and at first [gave cuts twice](handler-that-asks-on-gets-its-cuts-again.md).
 Cuts that `join` has returned are the caller's, as those of a queue's `take` are. A thread that takes them and is then abandoned has to go back with `next(height)`.
 
 **The test** that was expected to fail cannot compile either. It is now two: a stage of `next(0)` reads and drops the cuts, and neither `height()` nor `next()` moves past them; and nothing that `next()` gives is a stage.

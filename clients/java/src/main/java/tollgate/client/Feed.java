@@ -105,22 +105,39 @@ public final class Feed {
       return take(coming.get(timeout, unit));
     }
 
-    /** Waits, and then gives the cuts or the failure to a handler, on the caller's thread. */
+    /**
+     * Waits, and then gives the cuts or the failure to a handler, on the caller's thread. The feed
+     * has moved by then, and goes back if the handler throws before it asks for more.
+     */
     public <T> Handled<T> handle(BiFunction<@Nullable List<Cut>, @Nullable Throwable, T> handler) {
       Throwable thrown = coming.handle((_, failure) -> failure).join();
       if (thrown != null) {
         return new Handled<>(handler.apply(null, thrown));
       }
-      demandNotReplaced();
-      T result = handler.apply(coming.join(), null);
-      join();
-      return new Handled<>(result);
+      List<Cut> cuts = join();
+      try {
+        return new Handled<>(handler.apply(cuts, null));
+      } catch (RuntimeException | Error failure) {
+        putBack(cuts);
+        throw failure;
+      }
+    }
+
+    private void putBack(List<Cut> cuts) {
+      synchronized (Feed.this) {
+        if (isLatest()) {
+          isTaken = false;
+          moveTo(cuts.getFirst().checkpoint().height() - 1);
+        }
+      }
     }
 
     private List<Cut> take(List<Cut> cuts) {
       synchronized (Feed.this) {
-        demandNotReplaced();
         if (!isTaken) {
+          if (!isLatest()) {
+            throw new CancellationException("a later call of next() has these cuts");
+          }
           isTaken = true;
           moveTo(cuts.getLast().checkpoint().height());
         }
@@ -129,12 +146,8 @@ public final class Feed {
     }
 
     @SuppressWarnings("ReferenceEquality") // Each call has its own future.
-    private void demandNotReplaced() {
-      synchronized (Feed.this) {
-        if (!isTaken && coming != latest) {
-          throw new CancellationException("a later call of next() has these cuts");
-        }
-      }
+    private boolean isLatest() {
+      return coming == latest;
     }
   }
 

@@ -119,6 +119,30 @@ class FeedTest {
   }
 
   @Test
+  void aHandlerSeesTheHeightOfItsCuts() {
+    haveCutsCome = true;
+    assertThat(feed.next().handle((_, _) -> feed.height()).join()).isEqualTo(3);
+  }
+
+  @Test
+  void aHandlerThatAsksOnGetsNoCutAgain() {
+    ledger.cutsMax = 1;
+    haveCutsCome = true;
+    assertThat(heightsOf(feed.next().handle((_, _) -> feed.next().join()).join()))
+        .containsExactly(2L);
+    assertThat(feed.height()).isEqualTo(2);
+  }
+
+  @Test
+  void norIfItThenThrows() {
+    ledger.cutsMax = 1;
+    haveCutsCome = true;
+    assertThatThrownBy(() -> feed.next().handle((_, _) -> feed.next().join().get(1)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThat(heightsOf(feed.next().join())).containsExactly(3L);
+  }
+
+  @Test
   void aWaitCanBeTakenUpAgain() {
     var next = feed.next();
     assertThatThrownBy(() -> next.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
