@@ -122,12 +122,10 @@ class Inquiry<T> {
   }
 
   #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
-    const isNamed = peer.standing === "follower";
-    // A proxy may have garbled it.
-    if (last === "false-answer") return isNamed;
+    if (peer.standing === "follower") return last !== "pruned";
     // One that has left is never ready again.
-    if (["not-ready", "internal", "behind"].includes(last)) return isNamed || peer.hasSeat;
-    const isAwaited = isNamed || (peer.hasSeat && this.question.awaitsEveryone === true);
+    if (["not-ready", "internal", "behind"].includes(last)) return peer.hasSeat;
+    const isAwaited = peer.hasSeat && this.question.awaitsEveryone === true;
     return last === "busy" || (last === "unreachable" && (isAwaited || peer.hasAnsweredLately));
   }
 
@@ -239,7 +237,7 @@ class Inquiry<T> {
 
   #onProblem(peer: Peer, problem: ApiError): void {
     this.roster.hear(problem, peer);
-    this.#unheard.set(peer, problem.code);
+    this.#unheard.set(peer, problem.needsArchive ? "pruned" : problem.code);
     const { identity } = peer;
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && this.roster.isWitness(peer);

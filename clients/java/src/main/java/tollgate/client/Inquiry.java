@@ -249,7 +249,7 @@ final class Inquiry<T> implements Dispatch.Job {
     if (result.isDone()) {
       return;
     }
-    unheard.put(peer, problem.code());
+    unheard.put(peer, problem.needsArchive() ? ErrorCode.PRUNED : problem.code());
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
@@ -310,16 +310,15 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private boolean mayYetAnswer(Peer peer, ErrorCode last) {
-    boolean isNamed = peer.standing() == Peer.Standing.FOLLOWER;
+    if (peer.standing() == Peer.Standing.FOLLOWER) {
+      return last != ErrorCode.PRUNED;
+    }
     // One that has left is never ready again.
-    boolean isInService = isNamed || dispatch.isWitness(peer);
+    boolean isInService = dispatch.isWitness(peer);
     return switch (last) {
       case BUSY -> true;
-      case UNREACHABLE ->
-          isNamed || (isInService && tally.awaitsEveryone()) || peer.api().hasAnsweredLately();
+      case UNREACHABLE -> (isInService && tally.awaitsEveryone()) || peer.api().hasAnsweredLately();
       case NOT_READY, INTERNAL, BEHIND -> isInService;
-      // A proxy may have garbled it.
-      case FALSE_ANSWER -> isNamed;
       default -> false;
     };
   }
