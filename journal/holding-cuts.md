@@ -20,5 +20,5 @@ While that cut is old enough to prune, or no request comes, `CutHold` stops prun
 A hold ends after 1 GiB of newer cuts, each charged 8 KiB more for its place in the heap. That is about 18 hours of an idle network, and under two at 20 cuts a second. History is held from the same height, since it has the cuts' proofs. A disk that is nearly short overrides it at once.
 Each hold's height and budget are the name of an empty file, rounded down to 2,048 heights and 16 MiB. So the name seldom changes while the archive keeps up, and restarts cannot prolong a hold.
 
-An archive is known by a random number that it draws at each start, and it names its last run's to take that hold over. So two copies of a folder part at their first start. Each source sees the numbers hashed with its own address, the machine's boot and the folder's path, device and inode, and cannot end a hold at another.
+An archive is known by a random number that its folder keeps, and by a run's number that rises by a random step at each start. A run takes over the hold of the latest below it, [however many a source has missed](bugs/two-restarts-strand-a-hold.md). Each source sees the folder's number hashed with its own address, the machine's boot and the folder's path, device and inode, and cannot end a hold at another.
 A source tracks 64 archives. Any more share holds that no request can move, so a crowd can only make it keep more, and never over one budget.

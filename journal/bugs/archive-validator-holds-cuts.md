@@ -3,7 +3,7 @@
 - Ids: none
 - Status: fixed
 - Found by: a model tester, on real processes
-- Test: none yet. The tester's script, of two real validators, now sees cut 1 pruned within two minutes, and no hold
+- Test: [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java)
 
 **Seen.** One of two validators had the setting `archive`. After four minutes the other still kept cut 1.
 

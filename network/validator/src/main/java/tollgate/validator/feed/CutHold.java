@@ -1,6 +1,8 @@
 package tollgate.validator.feed;
 
+import java.util.HexFormat;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +42,7 @@ public final class CutHold {
   /** Pruning stays at a height until so many bytes of cuts have come in this run. */
   private record Stay(long height, long untilBytes) {}
 
-  private final Map<String, Stay> stays = new TreeMap<>();
+  private final NavigableMap<String, Stay> stays = new TreeMap<>();
 
   /** From which height each archive last said that it lacks cuts. */
   private final Map<String, Long> wanted = new TreeMap<>();
@@ -93,11 +95,10 @@ public final class CutHold {
     if (certifiedHeight == 0) {
       return;
     }
-    String run = Long.toHexString(request.run());
-    Stay held =
-        stays.containsKey(run)
-            ? stays.get(run)
-            : stays.remove(Long.toHexString(request.formerRun()));
+    String folder = HexFormat.of().toHexDigits(request.folder());
+    String run = folder + HexFormat.of().toHexDigits(request.run());
+    String latest = stays.floorKey(run);
+    Stay held = latest != null && latest.startsWith(folder) ? stays.remove(latest) : null;
     Stay fresh = freshStay();
     if (held != null) {
       stays.put(run, request.fromHeight() > agedHeight && agedHeight > 0 ? fresh : held);

@@ -1,6 +1,5 @@
 package tollgate.validator.feed;
 
-import java.util.function.LongUnaryOperator;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -9,10 +8,10 @@ import tollgate.codec.Hash;
  * Tells a source from which height on an archive still wants cuts. It has no answer, and releases
  * before 0.7.0 refuse it.
  *
- * @param run a random number that it draws at each start, so that copies of a folder differ
- * @param formerRun that of its folder's last run, whose hold it takes over
+ * @param folder a random number that the archive draws at its first start
+ * @param run it rises at each start, and takes over the hold of the folder's latest run below it
  */
-public record HoldRequest(long run, long formerRun, long fromHeight) {
+public record HoldRequest(long folder, long run, long fromHeight) {
   private static final int KIND = 0x72;
   private static final int VERSION = 1;
 
@@ -30,18 +29,17 @@ public record HoldRequest(long run, long formerRun, long fromHeight) {
         });
   }
 
-  /** With numbers for one source alone, which so cannot end the hold at another. */
+  /** With a number for one source alone, which so cannot end the hold at another. */
   public HoldRequest disguisedFor(String source) {
-    LongUnaryOperator disguise = number -> Hash.ofText(number + " " + source).w0();
-    return new HoldRequest(disguise.applyAsLong(run), disguise.applyAsLong(formerRun), fromHeight);
+    return new HoldRequest(Hash.ofText(folder + " " + source).w0(), run, fromHeight);
   }
 
   public byte[] toFrame() {
     return new Encoder()
         .u8(KIND)
         .u8(VERSION)
+        .fixed64(folder)
         .fixed64(run)
-        .fixed64(formerRun)
         .nat(fromHeight)
         .toArray();
   }

@@ -1,7 +1,9 @@
 package tollgate.validator.feed;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -52,8 +54,8 @@ public final class KeptCuts {
   private volatile List<Handover> handovers = List.of();
   private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false, 0);
   private long findsGivenUp;
+  private long folder;
   private long run;
-  private long formerRun;
   private long lookMicros = Long.MIN_VALUE;
   private long saveMicros = Long.MIN_VALUE;
 
@@ -195,18 +197,20 @@ public final class KeptCuts {
     if (run == 0) {
       beginRun();
     }
-    return new HoldRequest(run, formerRun, lacks.isSurveyed() ? fromHeight : 0);
+    return new HoldRequest(folder, run, lacks.isSurveyed() ? fromHeight : 0);
   }
 
+  /** A run's number rises by a random step, so that copies of a folder differ. */
   private void beginRun() {
-    formerRun =
+    String[] last =
         lastRun.all().stream()
-            .filter(word -> word.matches("\\d{1,18}"))
-            .mapToLong(Long::parseLong)
-            .findFirst()
-            .orElse(0);
-    run = random.nextLong(1, 1L << 59);
-    lastRun.replaceWith(List.of(Long.toString(run)));
+            .filter(word -> word.matches("\\d{1,18}-\\d{18}"))
+            .max(Comparator.naturalOrder())
+            .orElseGet(() -> random.nextLong(1L << 59) + "-0")
+            .split("-", -1);
+    folder = Long.parseLong(last[0]);
+    run = Long.parseLong(last[1]) + random.nextLong(1, 1L << 30);
+    lastRun.replaceWith(List.of(String.format(Locale.ROOT, "%d-%018d", folder, run)));
   }
 
   private Optional<Gap> firstNewGap() {

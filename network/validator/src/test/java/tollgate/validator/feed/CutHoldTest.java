@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
@@ -91,11 +93,42 @@ class CutHoldTest {
     feed();
     hold.onCertified(900, 6);
     hold.limit(800);
-    hold.onRequest(new HoldRequest(2, 1, 101));
+    hold.onRequest(new HoldRequest(1, 1, 101));
     assertThat(hold.limit(800)).isEqualTo(10);
 
-    hold.onRequest(new HoldRequest(2, 1, 901));
+    hold.onRequest(new HoldRequest(1, 1, 901));
     assertThat(hold.limit(800)).isEqualTo(800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 100})
+  void soDoesOneAfterRunsThatTheSourceMissed(int restarts) {
+    hold.limit(10);
+    hold.onCertified(100, 6);
+    hold.onRequest(startArchive());
+    for (int i = 1; i < restarts; i++) {
+      startArchive();
+    }
+    hold.onRequest(startArchive());
+    hold.limit(10);
+
+    restart();
+    assertThat(host.disk().names()).filteredOn(it -> it.startsWith("hold-")).hasSize(1);
+  }
+
+  @Test
+  void butNeitherAnEarlierRunNorAnotherFolder() {
+    feed();
+    hold.onRequest(new HoldRequest(1, 5, 101));
+    hold.limit(800);
+    hold.onRequest(new HoldRequest(1, 4, 901));
+    hold.onRequest(new HoldRequest(2, 6, 901));
+    assertThat(hold.limit(800)).isEqualTo(10);
+  }
+
+  private HoldRequest startArchive() {
+    world.runFor(1_000_000);
+    return new KeptCuts(host, /* isArchive= */ true, null, () -> 0).holdRequest();
   }
 
   @Test
