@@ -70,6 +70,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger voided an escrow through an honest third program](answers-that-strangers-chose.md) | `checker/relayed-answer`, `money/splintered-bid-voids-close` | [`ThirdPartiesTest.noAnswerVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noEntryOfTheRegistryVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noPaymentWithManyHomesVoidsTheCloseThatPassesItOn`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
 | [A founder's move of its API alone was undone by the first change of committee](api-move-undone.md) | none | [`RunbooksTest.soIsOneThatWouldUndoTheMoveOfAnApiAlone`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Tests of the API failed if the machine stalled for some seconds](api-tests-meet-a-stale-validator.md) | none | [`ApiTest`](../../network/api/src/test/java/tollgate/api/ApiTest.java), [`HeavyRequestsTest`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [A named archive whose URL had a wrong path passed for pruned](archive-at-a-wrong-path-passes-for-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [A follower's archive that is killed behind nginx ends the feed as `pruned`](archive-cut-short-passes-for-pruned.md) | none | [`inquiries.txt`](../../vectors/inquiries.txt), which both clients run |
 | [An archive whose config is lost deletes its old receipts](archive-forgotten.md) | `ops4/host-forgets-archive` | [`RetentionMarkTest`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java), [`FoundingCommandsTest.anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [A rebuilt archive says ready without its cuts once the other has been silent for 30 s](archive-gives-up-on-a-named-source.md) | none | [`LastCopyTest.aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
@@ -78,7 +79,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A validator that archived only receipts stopped its peers' pruning of cuts](archive-of-receipts-holds-cuts.md) | none | [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java) |
 | [An archive says `ready` while it is still fetching its deployments](archive-ready-without-its-cuts.md) | `followers/archive-ready-without-its-cuts` | [`LastCopyTest.anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
-| [A validator that archived only receipts stopped its peers' pruning of cuts](archive-validator-holds-cuts.md) | none | none yet. The tester's script, of two real validators, now sees cut 1 pruned within two minutes, and no hold |
+| [A validator that archived only receipts stopped its peers' pruning of cuts](archive-validator-holds-cuts.md) | none | [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java) |
 | [`--arg-file` changes a text that was saved on Windows](arg-file-drops-carriage-returns.md) | `commands/arg-file-drops-carriage-returns` | [`DeceptionTest.aTextFromAFileIsSignedAsItIs`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -266,6 +267,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box`, `break-prover3/argument-in-items-voids-close` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anArgumentInEachItemIsWeighed`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A query with half a character reads another key's row](half-a-character-reads-another-row.md) | `api/half-a-character-reads-another-row` | [`JsonTest.halfACharacterIsNotTakenForAnother`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
+| [A handler of Java's feed that asked for more got its own cuts again](handler-that-asks-on-gets-its-cuts-again.md) | none | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [A crash as an epoch ends leaves the next committee with no state, for good](handover-crash-loses-state.md) | `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator` | [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A validator that leaves never answers those who wait for what it had admitted](handover-drops-waiters.md) | none | [`ChangingCommitteeTest.aLeaverTellsAllWhoWaitForWhatNoCutHasTaken`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [Each handover leaves the state's files open](handover-leaks-files.md) | `operator/handover-leaks-state-files` | [`DataFolderTest.closingItClosesTheStoresFiles`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
@@ -663,6 +665,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
 | [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.aTurnIsOneMessage`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Two restarts of an archive while a source was down stranded a hold there](two-restarts-strand-a-hold.md) | none | [`CutHoldTest`](../../network/validator/src/test/java/tollgate/validator/feed/CutHoldTest.java) |
 | [Near a handover, two restored disks of four fork history with no `resume`](two-restored-disks-fork-after-handover.md) | `storage/two-restored-disks-fork-after-handover` | [`RestoredDisksTest.imagesFromJustAfterAHandoverWaitAsAnyOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.soDoImagesWhoseOnlyWitnessHasJustJoined`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Two reads of a view fault past `try`](two-views-fault-past-try.md) | `ledger/two-views-fault-past-try` | [`PlainAndServicesTest.tryCatchesASecondViewForWhichNoWorkIsLeft`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
