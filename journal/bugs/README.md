@@ -76,7 +76,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A rebuilt archive says ready without its cuts once the other has been silent for 30 s](archive-gives-up-on-a-named-source.md) | none | [`LastCopyTest.aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Readers took an archive that said `not-ready` to have pruned](archive-not-ready-is-skipped.md) | `exchange5/archive-not-ready-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
-| [A validator that archived only receipts stopped its peers' pruning of cuts](archive-of-receipts-holds-cuts.md) | none | [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java) |
 | [An archive says `ready` while it is still fetching its deployments](archive-ready-without-its-cuts.md) | `followers/archive-ready-without-its-cuts` | [`LastCopyTest.anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A validator that archived only receipts stopped its peers' pruning of cuts](archive-validator-holds-cuts.md) | none | [`ArchivingMembersTest`](../../tools/cli/src/test/java/tollgate/cli/network/ArchivingMembersTest.java) |
