@@ -203,6 +203,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | [`FollowersTest`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java), [`witnesses.test.ts`](../../clients/typescript/test/witnesses.test.ts) |
 | [A validator whose config has `everyCut` never returns after missing a handover](everycut-validator-stranded.md) | none | [`MissedHandoverTest.aMemberMovesOnThoughItWouldRunEveryCutAsAFollower`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
+| [`deploy` refused a total that fell by exactly what was paid out](exact-payout-refused.md) | none | [`LocksTest.anAmountThatIsWrittenTwiceIsStillWhatWasPaidOut`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
@@ -336,6 +337,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An `else return` in a method's last statement kept a sale unpaid](last-else-return-keeps-the-sale.md) | `last-else-return-keeps-the-sale` | [`MovesTest.aCallerGetsOutOfNoPriceByGivingLess`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [After a pause across the end, a timer got neither its next turn nor its `else`](late-batch-timer-skips-its-else.md) | `late-batch-timer-skips-its-else` | [`ServiceEndTest.aLateTimerThatGoesByTheClockGetsItsNextTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
+| [A late timer's `else` that renewed the service could not set a timer](late-else-cannot-set-a-timer.md) | none | [`ServiceEndTest.anElseThatRenewsTheServiceCanSetATimer`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | [`RunbooksTest.aJoinerThatFirstFollowsAfterItsHandoverVotes`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A late timer renewed its service, but could not set itself again](late-renewal-cannot-set-its-next-timer.md) | `late-renewal-cannot-set-its-next-timer` | [`ServiceEndTest.aLateTimerThatRenewsItsServiceSetsItselfAgain`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
@@ -558,6 +560,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One bad file stopped all scenarios, and some results could not be written](scenario-stops-at-one-file.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [The seller of the shipped sealed auction picks the price](sealed-auction-seller-picks-the-price.md) | `contracts/sealed-auction-seller-picks-the-price` | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java), with `sealed-auction.scenario` |
 | [In the plain sealed auction, a bid that was opened during the close escaped its forfeit](sealed-bid-escapes-its-forfeit.md) | `plain-sealed-bid-escapes-its-forfeit` | [`SealedAuctionTest.aBidThatIsOpenedAsTheAuctionClosesStillForfeits`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
+| [The sealed auction took a `closeAt` in seconds](sealed-close-in-seconds.md) | none | [`sealed-auction.scenario`](../../examples/services/sealed-auction.scenario) |
 | [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [The seller of the sealed service could leave no time to reveal, and take every stake](sealed-seller-takes-every-stake.md) | `sealed-seller-takes-every-stake` | [`sealed-auction.scenario`](../../examples/services/sealed-auction.scenario), "there is always a minute to reveal" |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |

@@ -11,4 +11,6 @@
 
 **Fix.** The auction ends no sooner than a minute after `revealAt`.
 
-**Cost.** No auction is quicker than that. The script of `contracts/sealed-auction-seller-picks-the-price` asks for a shorter one, and so now looks before the end.
+**Cost.** No auction is quicker than that.
+
+The script `contracts/sealed-auction-seller-picks-the-price` allows under a minute to reveal, so it now reads the balances before the auction ends, and its pass says nothing. A copy that waits passes too.

@@ -40,7 +40,7 @@ record Timers(Transaction transaction, Scope scope) {
       transaction.setAside(held.steps(), held.room(), service.id());
     } else if (hasEnded(filedMs)) {
       return "no stack pays for a timer once the service has ended";
-    } else if (transaction.isOutOfRoom) {
+    } else if (transaction.lack == Transaction.Lack.ROOM) {
       return "the ledger is too full for this timer";
     } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
@@ -70,6 +70,9 @@ record Timers(Transaction transaction, Scope scope) {
   private boolean hasEnded(long filedMs) {
     Deployed service = scope.state().deployed;
     long nowMs = transaction.cut.timeMs;
+    if (transaction.lack == Transaction.Lack.TIME && nowMs >= scope.state().endMs()) {
+      return true;
+    }
     long endMs = service.endMs();
     boolean mayRenew =
         transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)

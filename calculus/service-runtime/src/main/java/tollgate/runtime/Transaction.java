@@ -45,8 +45,14 @@ final class Transaction {
   /** When it should have run, which for a timer may be before this cut. */
   long dueMs;
 
-  /** Whether no stack may pay for a timer, for want of room in the ledger or before the end. */
-  boolean isOutOfRoom;
+  /** What an earlier attempt at this turn lacked for the timers that stacks pay for. */
+  enum Lack {
+    NOTHING,
+    TIME,
+    ROOM
+  }
+
+  Lack lack = Lack.NOTHING;
 
   /** Whether a stack has paid for a timer once the time of the end had come. */
   boolean hasSetLateTimer;

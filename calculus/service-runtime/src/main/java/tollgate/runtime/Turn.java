@@ -108,23 +108,27 @@ final class Turn {
    * takes its {@code else}.
    */
   private Result fire(OrderedMap.Entry timer) {
-    Transaction firing = attempt(timer, false);
+    Transaction firing = attempt(timer, Transaction.Lack.NOTHING);
+    if (firing.lackedRoom() && firing.hasSetLateTimer) {
+      firing.abandon();
+      firing = attempt(timer, Transaction.Lack.TIME);
+    }
     if (firing.lackedRoom()) {
       firing.abandon();
-      firing = attempt(timer, true);
+      firing = attempt(timer, Transaction.Lack.ROOM);
     }
     return firing.finish(Progress.Phase.LATER);
   }
 
-  private Transaction attempt(OrderedMap.Entry entry, boolean isOutOfRoom) {
+  private Transaction attempt(OrderedMap.Entry entry, Transaction.Lack lack) {
     Layout.Timer timer = Layout.Timer.of(entry.value());
     Routine method = service.timed(timer.method());
     Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
     Transaction firing = prepaid(timer.cause(), timer.payer(), held);
     firing.dueMs = timer.dueMs();
-    firing.isOutOfRoom = isOutOfRoom;
+    firing.lack = lack;
     Value arguments = firing.accounts.release(timer.arguments(), service.id(), entry.key());
-    boolean isLimited = !isOutOfRoom && cut.has(TIMERS_KEEP_TO_CAPACITY);
+    boolean isLimited = lack != Transaction.Lack.ROOM && cut.has(TIMERS_KEEP_TO_CAPACITY);
     run(method, arguments, firing, isLimited ? cut.unitsLeft() : Long.MAX_VALUE);
     return firing;
   }

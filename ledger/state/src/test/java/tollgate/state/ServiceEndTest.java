@@ -253,6 +253,23 @@ class ServiceEndTest {
     assertThat(elsesOfALatePayroll("batch() at 1_007_000; batch() at 1_008_000")).isEqualTo(2);
   }
 
+  @Test
+  void anElseThatRenewsTheServiceCanSetATimer() {
+    String service =
+        """
+        ends by 2_000_000 to owner {
+          cell fuel: Stack = draw(owner, 900)
+          on start { endAt(1_010_000); batch() at 1_007_000 }
+          private method batch() {
+            batch() at now() + 100_000 from fuel else {
+              endAt(1_500_000)
+              batch() at now() + 100_000 from fuel else emit("lost")
+            }
+          }
+        }""";
+    assertThat(eventsAfterAPause(service, 1_011_000)).isZero();
+  }
+
   private static long elsesOfALatePayroll(String timers) {
     return eventsAfterAPause(
         """

@@ -169,12 +169,23 @@ final class Ranges {
   }
 
   private boolean isSplitOff(Site amount) {
+    Predicate<Site> isTheAmount =
+        it -> amount.isSameTerm(it) || (!isKnown(it.expr()) && areAlike(it.expr(), amount.expr()));
     return flow.procs.stream()
         .anyMatch(
             it ->
                 it instanceof Proc.Split split
                     && origins.behind(new Site(split.amount(), split)).stream()
-                        .anyMatch(amount::isSameTerm));
+                        .anyMatch(isTheAmount));
+  }
+
+  private static boolean areAlike(Expr one, Expr other) {
+    return one instanceof Expr.Apply a && other instanceof Expr.Apply b
+        ? a.op() == b.op()
+            && a.operands().size() == b.operands().size()
+            && IntStream.range(0, a.operands().size())
+                .allMatch(i -> areAlike(a.operands().get(i), b.operands().get(i)))
+        : one.equals(other);
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */
