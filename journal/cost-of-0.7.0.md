@@ -21,7 +21,7 @@ The two commits ran in turn, each with a new seed. Every audit was clean, and no
 | Services: the worst region's | 465, 463, 471 | 468, 465, 477 |
 | Services: µs | 264, 248, 237 | 268, 251, 260 |
 
-Both times the median CPU of services was 4 or 5% higher, which is inside 0.6.0's range. The runs are short, so up to a third of the CPU is the JIT's, and a cost of a few percent would not show. The limit and full size were not measured.
+Both times the median CPU of services was 4 or 5% higher, which is inside 0.6.0's range. The runs are short, so up to a third of the CPU is the JIT's, and a cost of a few percent would not show. Full size was not measured.
 
 | Three more, with coins' origins | 0.6.0 | `1d805ce6` |
 |---|---|---|
@@ -44,4 +44,23 @@ These runs have 2 million purses, and 60 s of services at 8,000 a second after 6
 | µs | 102, 106, 100 | 110, 101, 100 |
 | Seconds that the machine waited for its host's cores | 0, 1, 0 | 20, 1, 1 |
 
-None was unserved. The slow run was the only one whose host was busy. We did not show that this was its cause.
+| Three more | 0.6.0 | `78da6ce7` |
+|---|---|---|
+| p99, ms | 630, 708, 637 | 807, 759, **22,400** |
+| The worst region's | 658, 729, 664 | 838, 795, **29,837** |
+| Unserved | 0, 0, 0 | 0, 0, **2,845** |
+| µs | 103, 105, 103 | 104, 102, 120 |
+| Seconds waited, with the run at the peak | 3, 4, 3 | 4, 3, 27 |
+
+So [two of six failed](bugs/two-of-six-runs-fell-behind.md), and none of 0.6.0's. Every audit was clean.
+
+## At the peak
+
+Each came before one of the last three: 60 s of plain contracts at 833 a second, after 30 s of warming up.
+
+| | 0.6.0 | `78da6ce7` |
+|---|---|---|
+| p99, ms | 451, 449, 457 | 463, 450, 451 |
+| The worst region's | 459, 459, 469 | 476, 456, 462 |
+| µs | 493, 512, 517 | 547, 479, 491 |
+| Bytes written | 1,986, 1,979, 1,991 | 1,983, 1,970, 1,979 |
