@@ -85,3 +85,5 @@ No one has tried an enforced limit on memory, or a long soak.
 - With only followers, one of them hung, `unknown` took 30 s. In a crowd of 200 readers of history, another address once got `busy` on four of five tries.
 - A flaw that depends only on an unpublished import passes as `unchecked`, and Java's `Draft` looks no imports up.
 - No one has run a liar against `Orphans`, twins beside a joiner's nonce, or a move of validators under a voting archive.
+- `split pot at part` with `n - part * 100` deploys, though it takes off more than it pays. Offline, `sign` prints false doubts of a sound upgrade. A service that 0.6.0 built with 64 methods is refused as `too-large`.
+- With `onlyFollowers`, Java fails a read if a follower with a wrong path is named before a good one.

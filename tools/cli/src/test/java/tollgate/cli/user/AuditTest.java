@@ -219,6 +219,23 @@ class AuditTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stack-in-a-map-refused-as-bytes.md",
+      withExceptions = AssertionError.class)
+  void aStackInAMapBesideACallersNumberIsNoFlaw() throws IOException {
+    Files.writeString(
+        folder.resolve("map.rho"),
+        """
+        new put, take, state in { publish put | publish take | state!({"pot": draw(payer, 500), "n": 0}) |
+          contract put(@x: Nat) = { for (@all <- state) { state!(all.set("n", x)) } } |
+          contract take() = { if (caller() == deployer()) {
+            for (@all <- state) { deposit(all.get("pot"), caller()) | state!(all) } } } }""");
+    passes("deploy map.rho --key dev:8 --out map.json");
+
+    passes("submit map.json --dry-run");
+  }
+
+  @Test
   void columnsThatOnlyAFromFileNamesAreNoFlaw() throws IOException {
     Files.writeString(
         folder.resolve("range.rho"),
