@@ -34,6 +34,20 @@ Five more then tried the fixes that followed, and broke most of them at least on
 Four more then tried the fixes that followed, and made 13 finds. One of them read the argument for [a joiner's nonce](../network/validator/src/main/java/tollgate/validator/epoch/Challenge.java), and found it sound. TypeScript refused 15 kinds of forged certificate.
 No one has tried an enforced limit on memory, or a long soak.
 
+## The release's checks
+
+**The last record** had 187,862 requests and 47,818 receipts in 36 rounds, on `c06a9617`, `89722e34` and `e0dec819`. It judged 69 of the 212 promises, some in part, and found no lost receipt, fork or wrong answer.
+Its faults were 13 power cuts, pruning, a full ledger, a wrong clock, a twin, a recovery, handovers, splits, wipes and a lying API. The power cuts undid unsynced writes, but kept renames and the boot id, and tore no write.
+
+- On four validators with cores to spare, no silence passed 1.6 s with one out, and all were ready within 17 s of a fault's end.
+- Sixteen validators saturated their ten cores, so the bounds on time do not count there. Waits reached 4.7 s, and a TypeScript history took 27 s.
+- The first run had 901 flags from two slips in the tester's harness, and lost 621 of TypeScript's verdicts.
+- In two trials, all 1,000 deployments of a killed validator ran with no client's help.
+
+**Three upgrades** from 0.6.0, at only 10 to 20 deployments a second, had kills, a wipe, a handover or a way back at the switch. Two had assets, timers and posted upgrades. Every audit was clean, and every archive replayed.
+The 71 commands of 0.6.0's manual, its 45 example deployments and its clients worked against the result, but for the changelog's steps. So did the README's commands in a fresh clone, and a verified receipt from the release's archive.
+Upgrades by `host` or with TLS were not tried.
+
 ## Changed tests that others checked
 
 - **`ShelfTest`'s power cut** had become weaker: it passed if nothing was shown. The old assertion, that all synced heights are shown, now fails, since a height whose certificate lies in a gap is kept but not shown.

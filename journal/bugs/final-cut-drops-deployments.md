@@ -15,7 +15,7 @@ In the simulator a cut dropped 432 of a block's 1,000 loops, and their validator
 
 **What failed.** At first the lanes took turns in order from the dead one. The second began before the first had sent all, and 176 of the 432 were proposed twice. With an order for each id, 101 were, since every turn had come by the time that the cuts had passed. Turns now begin after those, and none is.
 
-A model tester then filled the ledger's table of programs, and 248 of 338 never ran: their lane had sent the program only once. Such programs are now kept too, and so are the entries that were dropped for want of one.
+A model tester then filled the ledger's table of programs, and 248 of 338 never ran: their lane had sent the program only once. Such programs are now kept too, and so are the entries that were dropped for want of one. Another tester then saw 1,000 of 1,000 run on real processes, twice.
 
 **Cost.** Up to 10 MiB of heap. Nothing more is sent while the first lane keeps trying.
 
