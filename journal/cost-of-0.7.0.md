@@ -54,9 +54,18 @@ These runs have 2 million purses, and 60 s of services at 8,000 a second after 6
 
 So [two of six failed](bugs/two-of-six-runs-fell-behind.md), and none of 0.6.0's. Every audit was clean.
 
+| At 6,500 a second | 0.6.0 | `c996026c` |
+|---|---|---|
+| p99, ms | 746, 601, 620 | 612, 773, 559 |
+| The worst region's | 770, 625, 640 | 648, 818, 580 |
+| µs | 115, 124, 120 | 122, 125, 119 |
+| Seconds waited | 0, 1, 1 | 2, 2, 2 |
+
+None was unserved. The whole machine's median CPU, with the generator and the audit, was 8% higher, as it was in the first three at 8,000.
+
 ## At the peak
 
-Each came before one of the last three: 60 s of plain contracts at 833 a second, after 30 s of warming up.
+Each came before one of the second three at 8,000: 60 s of plain contracts at 833 a second, after 30 s of warming up.
 
 | | 0.6.0 | `78da6ce7` |
 |---|---|---|
