@@ -180,7 +180,7 @@ final class Ranges {
   }
 
   private static boolean areAlike(Expr one, Expr other) {
-    return one instanceof Expr.Apply a && other instanceof Expr.Apply b
+    return (one instanceof Expr.Apply a && other instanceof Expr.Apply b)
         ? a.op() == b.op()
             && a.operands().size() == b.operands().size()
             && IntStream.range(0, a.operands().size())
