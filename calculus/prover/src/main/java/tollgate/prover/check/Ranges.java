@@ -180,12 +180,13 @@ final class Ranges {
   }
 
   private static boolean areAlike(Expr one, Expr other) {
-    return (one instanceof Expr.Apply a && other instanceof Expr.Apply b)
-        ? a.op() == b.op()
-            && a.operands().size() == b.operands().size()
-            && IntStream.range(0, a.operands().size())
-                .allMatch(i -> areAlike(a.operands().get(i), b.operands().get(i)))
-        : one.equals(other);
+    if (one instanceof Expr.Apply a && other instanceof Expr.Apply b) {
+      return a.op() == b.op()
+          && a.operands().size() == b.operands().size()
+          && IntStream.range(0, a.operands().size())
+              .allMatch(i -> areAlike(a.operands().get(i), b.operands().get(i)));
+    }
+    return one.equals(other);
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */
