@@ -480,8 +480,9 @@ class LocksTest {
         new pay, take, state in { publish pay | publish take | state!(0, draw(payer, 9)) |
           contract pay(@m: Stack) = { for (@n, @pot <- state) { emit(n * 3) | state!(n + count(m), join(pot, m)) } } |
           contract take() = { for (@n, @pot <- state) { let @part <- count(pot) / 100 in
-            split pot at part * 100 into due, rest { state!(n - %s, rest) | deposit(due, caller()) } else { state!(n, pot) } } } }""";
-    assertThat(verdict(source.formatted(amount))).matches(expected);
+            split pot at part * 100 into due, rest { state!(n - %s, rest) | deposit(due, caller()) } else { state!(n, pot) } } } }"""
+            .formatted(amount);
+    assertThat(verdict(source)).matches(expected);
   }
 
   private static String withTwoWaysOut(String afterTheSecond) {
