@@ -5,9 +5,10 @@ public enum Edition {
   RULES_4(4),
   RULES_5(5),
   RULES_6(6),
-  RULES_7(7);
+  RULES_7(7),
+  RULES_8(8);
 
-  public static final Edition NEWEST = RULES_7;
+  public static final Edition NEWEST = RULES_8;
 
   private final int version;
 

@@ -179,7 +179,7 @@ class FollowersTest {
     old.members().forEach(old::awaitReady);
     old.payFor(5);
 
-    assertThat(follower.validator().status().rules().inForce()).isEqualTo(7);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(8);
     old.assertHasAllSaved(follower);
   }
 
