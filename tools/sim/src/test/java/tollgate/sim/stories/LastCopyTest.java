@@ -34,6 +34,21 @@ class LastCopyTest {
       new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
 
   @Test
+  void aLateArchiveGetsEveryCutWhoseReceiptsAreKept() {
+    Rig alone = new Rig(493);
+    alone.payFor(30);
+    alone.members().forEach(alone::kill);
+    alone.members().forEach(alone::start);
+    alone.payFor(30);
+
+    Follower late = new Follower(alone.cluster, 7, alone.cluster.members(), ARCHIVE, false);
+    alone.await("it serves", late::isReady);
+    alone.world.runFor(SECOND);
+
+    assertThat(status(late).cutGaps()).isEmpty();
+  }
+
+  @Test
   void aLostLengthCostsOnlyItsOwnCuts() {
     rig.payFor(20);
     long top = status(archive).height();
