@@ -15,6 +15,6 @@
 
 We had expected the interpreter to fit in 160, and it does not. A validator's threads have 1,024.
 
-**Starts** in the tests of upgrades and handovers had gone from 120 to 600 s. They have 120 s again, as has the release's, by [`tools/within`](../../tools/within). While more threads want to run than there are cores, it counts a second only for the share that each gets. The 600 s still end any start.
+**Starts** in the tests of upgrades and handovers had gone from 120 to 600 s. They have 120 s again, as has the release's. In 0.7.0 a script, `tools/within`, stretched those seconds by the whole host's load, up to 600, so a slow start could pass on a busy machine. It is gone, and each start has `--timeout 120` by the clock.
 
 **The test of copies** had stopped forbidding every deployment to the neighbour. Between its three bursts the client may rightly pass over an idler. The old assertion is back, on one burst of the same 300, and the three bursts stay as a second test.
