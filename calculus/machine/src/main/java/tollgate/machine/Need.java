@@ -95,6 +95,18 @@ public record Need(
     return deposit.units() <= (limitBytes - usedBytes) / Tariff.UNIT_BYTES;
   }
 
+  /** The most steps that its own loops may take before it sends to an import. */
+  public long detourSteps() {
+    return switch (profile.detour()) {
+      case NONE -> 0;
+      case PROVED -> instance.bound();
+      case FUNDED ->
+          instance.demand().stream()
+              .mapToLong(claim -> Math.min(claim.amount(), Integer.MAX_VALUE))
+              .sum();
+    };
+  }
+
   private static long spareBytesOf(Instance instance) {
     List<Header.Parameter> parameters = instance.program().program().header().parameters();
     for (int i = 0; i < parameters.size(); i++) {

@@ -86,6 +86,11 @@ final class CutStanding implements LedgerView<Candidate> {
     if (typed != ACCEPT) {
       return typed;
     }
+    Refusal late =
+        books.has(LateCalls.ARE_REFUSED) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;
+    if (late != null) {
+      return refuse(late);
+    }
     Refusal full = pricing.refusalOf(candidate);
     if (full != null) {
       return refuse(full);
