@@ -194,6 +194,16 @@ final class Deposits {
     storage.takeDepartures().forEach(gone -> refund(discharge(gone)));
   }
 
+  /** Has a term pay for one that takes its place, and sends the rest of its deposit home. */
+  void replace(Term gone, Term heir, Run run) {
+    settle(run);
+    state.remove(gone);
+    Stack deposit = discharge(storage.takeDepartures().getFirst());
+    Stack.Halves parts = deposit.split(Math.min(deposit.tokens(), tokensFor(heir)));
+    add(heir, parts.first());
+    books.returnDeposit(parts.rest());
+  }
+
   void refund(Stack deposit) {
     for (int i = 0; i < deposit.runCount(); i++) {
       Stack.Tokens tokens = deposit.run(i);

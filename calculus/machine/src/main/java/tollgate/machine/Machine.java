@@ -247,6 +247,12 @@ public final class Machine {
     return Optional.ofNullable(state.directory().programBehind(labelKey));
   }
 
+  /** Whether a program has this label, or had it until it retired. */
+  public boolean hasLabel(Hash publisher, String label) {
+    return programBehind(Directory.labelKey(publisher, label)).isPresent()
+        || KeptLabels.has(publisher, label, state);
+  }
+
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */
   public boolean hasRetired(Hash deployment) {
     return state.directory().hasRetired(deployment);

@@ -112,7 +112,7 @@ final class DirectCalls implements Elsewhere {
 
     @Override
     public boolean hasLabel(Hash publisher, String label) {
-      return books.machine().programBehind(Directory.labelKey(publisher, label)).isPresent();
+      return books.machine().hasLabel(publisher, label);
     }
   }
 
