@@ -10,6 +10,9 @@ import { excess, excessInAnyRole, isSponsor } from "./sponsorship.js";
 import { toPublicKey } from "./text.js";
 
 const VERSION = 1;
+/** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
+const CLAUSES_VERSION = 2;
+const CEILING_CLAUSE = 1;
 const FORMAT = "tollgate-deployment";
 const BYTES_MAX = 64 * 1024;
 const SIGNERS_MAX = 16;
@@ -54,6 +57,8 @@ export interface Intent extends Domain, Window {
   /** The payer of the fuel, then the program's purses. */
   readonly purses: readonly Purse[];
   readonly imports: readonly Import[];
+  /** The most that the paying purse puts up: fuel, draws and deposit together. It needs rules 8. */
+  readonly ceiling?: bigint;
 }
 
 /** An intent, the signatures gathered so far, and the program's bytes. It is immutable. */
@@ -164,8 +169,17 @@ export class Deployment {
     return this.withSignature(key, await signer.sign(this.statement));
   }
 
-  /** Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more. */
-  sponsoredBy(key: SigningKey): Deployment {
+  /**
+   * Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more.
+   * Given `tokensMax`, it also throws unless the intent has a ceiling of at most that.
+   */
+  sponsoredBy(key: SigningKey, tokensMax?: bigint): Deployment {
+    if (tokensMax !== undefined) {
+      demand(
+        this.intent.ceiling !== undefined && this.intent.ceiling <= tokensMax,
+        `the sponsor signs only a deployment with a ceiling of at most ${tokensMax}`,
+      );
+    }
     demandOnlyFuel(this.sponsorsExcess(key.publicKey));
     return this.fundedBy(key);
   }
@@ -267,17 +281,21 @@ function checkCount({ length }: readonly unknown[], min: number, max: number, wh
 }
 
 function encodeIntent(intent: Intent, out: Encoder): Encoder {
-  out.u8(VERSION).hash(intent.networkId).nat(intent.epoch);
+  const { ceiling } = intent;
+  out.u8(ceiling === undefined ? VERSION : CLAUSES_VERSION);
+  out.hash(intent.networkId).nat(intent.epoch);
   out.nat(intent.fromMs).nat(intent.untilMs - intent.fromMs);
   out.fixed64(intent.nonce).hash(intent.program).bytes(intent.arguments);
-  return out
+  out
     .list(intent.signers, (key) => out.hash(key))
     .list(intent.purses, (purse) => purse.encode(out, intent.signers))
     .list(intent.imports, (name) => out.hash(name.publisher).text(name.label).hash(name.pin));
+  return ceiling === undefined ? out : out.nat(1).u8(CEILING_CLAUSE).nat(ceiling);
 }
 
 export function decodeIntent(from: Decoder): Intent {
-  from.version(VERSION, "the deployment");
+  const version = from.u8();
+  demand(version === VERSION || version === CLAUSES_VERSION, `the deployment has version ${version}, and only versions 1 and 2 are known`);
   const start = { networkId: from.hash(), epoch: from.nat(), fromMs: from.nat() };
   const call = {
     untilMs: start.fromMs + from.nat(),
@@ -287,5 +305,8 @@ export function decodeIntent(from: Decoder): Intent {
     signers: from.list(() => from.hash()),
   };
   const purses = from.list(() => Purse.decode(from, call.signers));
-  return { ...start, ...call, purses, imports: from.list(decodeImport) };
+  const intent = { ...start, ...call, purses, imports: from.list(decodeImport) };
+  if (version === VERSION) return intent;
+  demand(from.nat() === 1 && from.u8() === CEILING_CLAUSE, "the only known clause is a ceiling");
+  return { ...intent, ceiling: from.bigNat() };
 }

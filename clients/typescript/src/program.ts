@@ -50,6 +50,8 @@ export interface Call {
   readonly validForMs?: number;
   /** Left out, it is random. The same call with the same nonce and window has the same id. */
   readonly nonce?: bigint;
+  /** The most that the paying purse puts up, or the ledger refuses the call. It needs rules 8. */
+  readonly ceiling?: bigint;
   /** Signs arguments that look like a mistake, as `deploy --allow-faults` does. */
   readonly allowFaults?: boolean;
 }
@@ -122,6 +124,7 @@ export class Program {
       signers,
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
+      ...(call.ceiling === undefined ? {} : { ceiling: call.ceiling }),
     };
     if (!call.allowFaults) this.times.check(call.arguments ?? {}, intent.fromMs);
     if (!call.allowFaults && this.file) {

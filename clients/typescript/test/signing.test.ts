@@ -26,6 +26,16 @@ test("a sponsor pays a bond only if it says so", async () => {
   assert.equal((await net.submit(asked.fundedBy(sponsor))).charge.paid, 900n);
 });
 
+test("a sponsor puts up no more than the ceiling", async () => {
+  const asking = (terms: { ceiling?: bigint }) =>
+    Deployment.parse(transfer.call(net.network, { ...payment, purses: { payer }, ...terms }).toText());
+  for (const terms of [{}, { ceiling: 501n }])
+    assert.throws(() => asking(terms).sponsoredBy(sponsor, 500n), /ceiling of at most 500/);
+  const run = async (ceiling: bigint) => (await net.submit(asking({ ceiling }).sponsoredBy(sponsor, 500n))).status;
+  assert.equal(await run(500n), "executed");
+  assert.equal(await run(0n), "refused");
+});
+
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {
   const sponsored = transfer.call(net.network, { ...payment, purses: { payer } });
   assert.equal((await net.submit(sponsored.sponsoredBy(sponsor))).status, "executed");

@@ -50,6 +50,7 @@ public final class Draft {
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
   private OptionalLong supply = OptionalLong.empty();
+  private OptionalLong ceiling = OptionalLong.empty();
   private boolean allowsFaults;
 
   public Draft(Domain network, VerifiedProgram program) {
@@ -171,6 +172,15 @@ public final class Draft {
     return this;
   }
 
+  /**
+   * The most that the paying purse puts up: fuel, draws and deposit together. The ledger refuses a
+   * deployment that asks for more. The network must have reached rules 8.
+   */
+  public Draft ceiling(long tokens) {
+    ceiling = OptionalLong.of(tokens);
+    return this;
+  }
+
   /** Signs what the checks on plain contracts refuse, as {@code deploy --allow-faults} does. */
   public Draft allowingFaults() {
     allowsFaults = true;
@@ -196,6 +206,9 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
+    if (ceiling.isPresent()) {
+      intent = intent.withCeiling(ceiling.getAsLong());
+    }
     PurseNames.requireMeant(program.program(), intent, purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {

@@ -163,6 +163,18 @@ public final class Deployment {
     return signedUnless(Sponsorship.excess(this, key.publicKey()), key);
   }
 
+  /**
+   * The same, for at most so many tokens of fuel and deposit together.
+   *
+   * @throws MalformedException also if it has no ceiling, or a higher one
+   */
+  public Deployment sponsoredBy(SigningKey key, long tokensMax) {
+    Require.that(
+        intent.ceiling().isPresent() && intent.ceiling().getAsLong() <= tokensMax,
+        "the sponsor signs only a deployment with a ceiling of at most " + tokensMax);
+    return sponsoredBy(key);
+  }
+
   private Deployment signedUnless(Optional<String> excess, SigningKey key) {
     if (excess.isPresent()) {
       throw new MalformedException(

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +73,14 @@ record Candidate(
     return call.drawsAssets()
         ? all.subList(0, all.size() - call.instance().assetDemand().size())
         : all;
+  }
+
+  /** Why it asks more of its payer than was signed for, if it does, by a tag that all clients read. */
+  @Nullable Refusal refusalByCeiling() {
+    return call.intent().letsPayerPutUp(demand.tokens(0))
+        ? null
+        : new Refusal.NoRoom(
+            "the " + demand.tokens(0) + " tokens that this asks of its payer under the signed ceiling of " + call.intent().ceiling().orElseThrow());
   }
 
   Surcharge surcharge() {

@@ -220,7 +220,7 @@ final class CutRun {
   private void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
     KeptId kept = candidate.deposit().keptId();
     Candidate.Origin origin = candidate.origin();
-    if (kept == null || remainders.take(kept.payer(), kept.tokens())) {
+    if (kept == null || (candidate.call().intent().letsPayerPutUp(kept.tokens()) && remainders.take(kept.payer(), kept.tokens()))) {
       markJudged(candidate);
       refusals.add(writer.refused(candidate, refusal));
       if (kept != null) {

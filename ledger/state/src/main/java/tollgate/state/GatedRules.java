@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.protocol.Intent;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -23,6 +24,8 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
   /** Earlier rules take no program that could make a service, so all that concerns them is idle. */
   private static final Gate RUNS_SERVICES = Gate.since(6);
 
+  private static final Gate READS_CEILINGS = Gate.since(8);
+
   /** A version of programs that is added later must be for later rules alone. */
   public GatedRules(Edition edition, Budget budget, Tariff tariff) {
     this(
@@ -40,6 +43,11 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
   @Override
   public int version() {
     return edition.version();
+  }
+
+  @Override
+  public int intentVersionMax() {
+    return edition.has(READS_CEILINGS) ? Intent.CLAUSES_VERSION : Intent.VERSION;
   }
 
   @Override

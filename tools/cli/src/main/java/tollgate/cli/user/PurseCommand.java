@@ -100,7 +100,7 @@ final class PurseCommand {
                 "open-name",
                 program
                     + " uses an open name, so a stranger could stop it from running, and lock the purse")
-            .explained("Use emit(...), or an import, in place of the open name.");
+            .explained("Use emit(...) in place of the open name.");
       }
       if (lacksARegisteredToll(built.program())) {
         throw Failure.of(
@@ -108,7 +108,11 @@ final class PurseCommand {
                 program
                     + " may look up a registered name whose toll it does not offer, which would lock the purse")
             .explained(
-                "Give the file from: tollgate build --dir NETWORK, with its source. Or use an import.");
+                "Give the file from: tollgate build --dir NETWORK, with its source.");
+      }
+      if (!built.header().imports().isEmpty()) {
+        throw Failure.of("unbound-import", program + " has an import, so whoever spends the purse could put their own code in its place")
+            .explained("Keep the tokens in a service whose method checks the caller and pays, or bind a program with no import.");
       }
       return built.program().hash();
     }

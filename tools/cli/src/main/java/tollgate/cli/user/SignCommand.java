@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -50,7 +51,16 @@ final class SignCommand implements Action {
       List<String> rows = new ArrayList<>(Powers.rows(call, target, mustAsk));
       Audit audit = flaws.audit(call, target, mustAsk);
       rows.addAll(audit.rows().stream().filter(it -> !rows.contains(it)).toList());
-      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment, audit), rows);
+      Optional<Long> deposit = DepositQuote.ofReceived(deployment, call, target);
+      if (deposit.isEmpty()) {
+        for (String key : keys) {
+          sponsorLimit.checkUnknownDeposit(deployment, References.key(key));
+        }
+        for (String key : sponsors) {
+          SponsorLimit.refuseIfPayer(deployment, References.key(key));
+        }
+      }
+      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment, audit), deposit, rows);
     }
     return OK;
   }

@@ -32,6 +32,21 @@ final class SponsorLimit {
     return unless(Sponsorship.excess(deployment, key.publicKey()), deployment, key);
   }
 
+  void checkUnknownDeposit(Deployment deployment, SigningKey key) {
+    if (!allowsDraws) {
+      refuseIfPayer(deployment, key);
+    }
+  }
+
+  /** For a file whose deposit nothing bounds. */
+  static void refuseIfPayer(Deployment deployment, SigningKey key) {
+    if (deployment.awaitedSigners().contains(key.publicKey())
+        && deployment.intent().purses().getFirst().policy().keys().contains(key.publicKey())) {
+      throw Failure.of("deposit-unknown", "this key would pay a deposit that is not known, since the file has no ceiling")
+          .explained("Nothing was signed. Give the network's file with --network. For a plain program with imports, a validator must be in reach too.");
+    }
+  }
+
   private static Deployment unless(Optional<String> excess, Deployment deployment, SigningKey key) {
     if (excess.isPresent()) {
       throw Failure.of(

@@ -21,7 +21,7 @@ final class Unsettled {
 
   static Path keep(Deployment deployment) throws IOException {
     Path file = fileOf(deployment.id());
-    TextFile.createPrivate(file, DeploymentFile.textOf(deployment, Optional.empty()));
+    TextFile.createPrivate(file, DeploymentFile.textOf(deployment));
     return file;
   }
 

@@ -117,7 +117,7 @@ class DeceptionTest {
     var draft =
         new ServiceMethod(new Import(name, id), pay).draft(NetworkFile.read(desk.net()).domain());
     draft.signedBy(DevelopmentPurses.key(1)).argument("amount", 1).argument("invoice", 900);
-    DeploymentFile.create(folder.resolve("bill.json"), draft.build(), Optional.empty());
+    DeploymentFile.create(folder.resolve("bill.json"), draft.build());
     assertThat(desk.run("sign bill.json --network net --json").out()).contains("unknown-import");
   }
 

@@ -81,6 +81,32 @@ class SponsoringTest {
   }
 
   @Test
+  void theDepositThatIsShownIsNotTheFilesWord() throws IOException {
+    deploy("new kept in { publish kept | contract kept() = { Nil } }", "--key dev:1 --payer main.purse");
+    String shown = desk.run("sign out.json").out();
+    Path file = folder.resolve("out.json");
+    Files.writeString(file, Files.readString(file).replaceFirst("(,\\s*\"deposit\": \\d+)?\\s*}", ", \"deposit\": 1}"));
+    assertThat(desk.run("sign out.json").out()).contains("in all").isEqualTo(shown);
+  }
+
+  @Test
+  void aDepositThatNothingBoundsIsNotSponsored() throws IOException {
+    Draft elsewhere = DraftTest.payment().argument("to", Purse.of(USER.publicKey())).purse(Draft.PAYER, Purse.of(SPONSOR.publicKey()));
+    DeploymentFile.create(folder.resolve("out.json"), elsewhere.build());
+    assertThatThrownBy(() -> written().sponsoredBy(SPONSOR, 500)).hasMessageContaining("ceiling");
+    assertThatThrownBy(() -> elsewhere.ceiling(501).build().sponsoredBy(SPONSOR, 500)).hasMessageContaining("ceiling");
+    assertThat(elsewhere.ceiling(500).build().sponsoredBy(SPONSOR, 500).awaitedSigners()).isEmpty();
+    assertThat(desk.run("sign out.json --json --sponsor dev:2").errorCode()).isEqualTo("deposit-unknown");
+  }
+
+  @Test
+  void aPurseIsNotBoundToAProgramWhoseImportsItsSpenderChooses() throws IOException {
+    Files.writeString(folder.resolve("limit.rho"), "service \"limit\" ends never { method spend() { } }");
+    Files.writeString(folder.resolve("it.rho"), "import service limit from \"limit.rho\"\natomic { limit.spend() }");
+    assertThat(desk.run("purse new bot.purse --owner dev:1 --only-program it.rho --json").errorCode()).isEqualTo("unbound-import");
+  }
+
+  @Test
   void aSponsorIsNotMadeTheCaller() throws IOException {
     assertThat(deploy(FROM_WALLET, "--payer dev:2 --signer dev:1").out()).contains("who calls");
     assertThat(deploy(FROM_WALLET, "--payer dev:2 --purse wallet=dev:1").exitCode()).isEqualTo(2);
