@@ -1,10 +1,12 @@
 package tollgate.host.fake;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import tollgate.host.Loop;
 
 /** The threads of one run of one process. A restart takes a new loop. */
@@ -13,6 +15,11 @@ public final class FakeLoop implements Loop {
   private final long[] busyUntilMicros = new long[Worker.values().length];
   private final long[] jobBeganMicros = new long[Worker.values().length];
   private final Queue<Runnable> heldByPause = new ArrayDeque<>();
+  private final Line own = new Line();
+  private final List<Line> workers =
+      Stream.generate(Line::new).limit(busyUntilMicros.length).toList();
+  private ToLongFunction<Object> resultMicros = _ -> 0;
+  private long taskMicros;
   private ToLongFunction<Worker> jobMicros;
   private Consumer<RuntimeException> onFailure =
       failure -> {
@@ -30,6 +37,16 @@ public final class FakeLoop implements Loop {
   /** Sets how long each job takes. Its effects all happen at its end. */
   public void setJobMicros(ToLongFunction<Worker> jobMicros) {
     this.jobMicros = jobMicros;
+  }
+
+  /** Sets how much longer a job takes for the work that its result shows, after its effects. */
+  public void setResultMicros(ToLongFunction<Object> resultMicros) {
+    this.resultMicros = resultMicros;
+  }
+
+  /** Sets how long each frame, timer and result keeps the loop from the next. */
+  public void setTaskMicros(long taskMicros) {
+    this.taskMicros = taskMicros;
   }
 
   /** Sets who hears of an exception that halts the process. By default it ends the world's run. */
@@ -72,7 +89,14 @@ public final class FakeLoop implements Loop {
 
   @Override
   public void after(long delayMicros, Runnable task) {
-    world.after(delayMicros, () -> run(task));
+    world.after(delayMicros, () -> run(() -> own.add(() -> runOnLoop(task))));
+  }
+
+  private void runOnLoop(Runnable task) {
+    task.run();
+    if (taskMicros > 0) {
+      own.holdFor(taskMicros, () -> {});
+    }
   }
 
   @Override
@@ -82,13 +106,26 @@ public final class FakeLoop implements Loop {
       jobBeganMicros[worker.ordinal()] = start;
     }
     busyUntilMicros[worker.ordinal()] = start + jobMicros.applyAsLong(worker);
-    after(
+    world.after(
         busyUntilMicros[worker.ordinal()] - world.nowMicros(),
+        () -> run(() -> workers.get(worker.ordinal()).add(() -> runOn(worker, job, done))));
+  }
+
+  private <T> void runOn(Worker worker, Supplier<T> job, Consumer<T> done) {
+    T result = job.get();
+    Runnable finish =
         () -> {
-          T result = job.get();
           jobBeganMicros[worker.ordinal()] = world.nowMicros();
           after(0, () -> done.accept(result));
-        });
+        };
+    long micros = resultMicros.applyAsLong(result);
+    if (micros == 0) {
+      finish.run();
+    } else {
+      busyUntilMicros[worker.ordinal()] =
+          Math.max(busyUntilMicros[worker.ordinal()], world.nowMicros() + micros);
+      workers.get(worker.ordinal()).holdFor(micros, finish);
+    }
   }
 
   @Override
@@ -111,6 +148,34 @@ public final class FakeLoop implements Loop {
     } catch (RuntimeException failure) {
       isAlive = false;
       onFailure.accept(failure);
+    }
+  }
+
+  /** One thread's tasks, which queue while an earlier one takes its time. */
+  private final class Line {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private boolean isHeld;
+
+    void add(Runnable task) {
+      tasks.add(task);
+      drain();
+    }
+
+    void holdFor(long micros, Runnable then) {
+      isHeld = true;
+      world.after(micros, () -> run(() -> release(then)));
+    }
+
+    private void release(Runnable then) {
+      isHeld = false;
+      then.run();
+      drain();
+    }
+
+    private void drain() {
+      while (isAlive && !isHeld && !tasks.isEmpty()) {
+        tasks.remove().run();
+      }
     }
   }
 }

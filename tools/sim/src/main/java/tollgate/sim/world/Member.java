@@ -42,6 +42,7 @@ public final class Member implements Machine {
   private @Nullable Mouth liar;
   private boolean isTampered;
   private long skewMicros;
+  private Speed speed = Speed.INSTANT;
 
   /** Formats a disk, as for a new network. */
   Member(Cluster cluster, int index) {
@@ -185,6 +186,12 @@ public final class Member implements Machine {
     loop().setClockSkewMicros(micros);
   }
 
+  /** From now on, and through restarts. */
+  public void setSpeed(Speed speed) {
+    this.speed = speed;
+    speed.applyTo(loop());
+  }
+
   /** Changes one balance behind the ledger's back, if it is ready. */
   public void tamper() {
     isTampered = true;
@@ -216,6 +223,7 @@ public final class Member implements Machine {
     whyStopped = null;
     FakeLoop loop = new FakeLoop(cluster.world());
     loop.setClockSkewMicros(skewMicros);
+    speed.applyTo(loop);
     loop.setOnFailure(this::onHalt);
     Host host = new Host(loop, network(), disk, cluster.world().random().split());
     Validator validator =
