@@ -632,8 +632,9 @@ visit("a service's page shows its members, its cells, and who can replace it", a
   await page.goto(origin);
   await search(page, `${formatAddress(publisher)}/meter`);
   const service = cardOf(page, "Service");
-  await service.getByText("can take all that it holds after 86,400,000 ms").waitFor();
-  await service.getByText("Next code").waitFor();
+  const terms = cardOf(page, "Terms");
+  await terms.getByText("can take all that it holds after 86,400,000 ms").waitFor();
+  await terms.getByText("Next code").waitFor();
   await service.getByText("(plate: String<16>, hours: Nat, pay: Stack): ()").waitFor();
   await service.getByText("String<16> -> Int").waitFor();
   await service
@@ -739,6 +740,48 @@ visit("an upgrade's event names its service", async (page) => {
   await search(page, (await upgradeMeter(6)).upgrade);
   await cardOf(page, "Bound and charge").waitFor();
   await cardOf(page, "Events").getByRole("link", { name: "meter" }).first().waitFor();
+});
+
+visit("a service's id shows its whole terms and its upgrades, to its end", async (page) => {
+  const endMs = Date.now() + 3_600_000;
+  const source = (version: number) => `param rates: List<Nat, 4>
+    purse founder
+    service "rates" ends by ${endMs} to founder upgradable by founder after 0 {
+      view rate(): List<Nat, 4> { return rates } // version ${version}
+      method stop() { require caller() == founder else "no"; endAt(now()) }
+    }`;
+  const from = ["--from", "dev:7", "--json"];
+  const rates = "[125000, 250000, 375000, 1500000]";
+  const made = await net.run(
+    "deploy",
+    net.write("rates.rho", source(1)),
+    "--arg",
+    `rates=${rates}`,
+    "--purse",
+    "founder=dev:7",
+    "--json",
+  );
+  const { id } = JSON.parse(made) as { id: string };
+  const terms = () => fetchOnceReady(`${origin}/v1/deployments/${id}/terms`);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await search(page, id);
+  await cardOf(page, "Terms").getByText(rates).waitFor();
+  const hidden = (all: Element[]) => all.filter((it) => it.scrollWidth > it.clientWidth).length;
+  assert.equal(await page.locator(".scroll, .card").evaluateAll(hidden), 0);
+  await page.getByText("who can take all").waitFor();
+
+  await net.run("upgrade", "dev:7", "rates", net.write("rates-2.rho", source(2)), ...from);
+  await until("it is upgraded", async () =>
+    (await (await terms()).text()).includes("upgradeProgram"),
+  );
+  await page.reload();
+  await page.getByText("Its calls now go to").getByRole("link").first().click();
+  await cardOf(page, "Source").getByText("version 2").waitFor();
+
+  await net.run("call", "dev:7", "rates", "stop", ...from);
+  await until("it has ended", async () => (await terms()).status === 404);
+  await search(page, id);
+  await cardOf(page, "Replaced source").getByText("version 1").waitFor();
 });
 
 // This stops validators, so it comes last.

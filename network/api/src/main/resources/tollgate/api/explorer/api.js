@@ -37,7 +37,7 @@
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {import("./terms.js").Terms} Terms
- * @typedef {Terms & {messages: {fields: string[], toll: string}[], address?: string, endsAtMs?: Tokens, upgradable?: import("./service.js").Upgradable, stacks?: {method: string, parameter: string, asset: string}[]}} Published
+ * @typedef {Terms & {messages: {fields: string[], toll: string}[], address?: string, endsAtMs?: Tokens, stacks?: {method: string, parameter: string, asset: string}[]}} Published
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts

@@ -39,7 +39,7 @@ export async function assetsCard(address) {
   ]);
   return card(
     "Assets",
-    el("div.amounts", table(["Asset", "#Balance", "#Held in services"], rows)),
+    table(["Asset", "#Balance", "#Held in services"], rows),
     page.more && el("p.note", "It has more. ", el("code", "tollgate balance"), " lists them all."),
   );
 }

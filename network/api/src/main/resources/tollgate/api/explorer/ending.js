@@ -86,6 +86,27 @@ export class Ending {
 }
 
 /**
+ * The last code that an ended service announced as its own, as far as its history can be searched.
+ * @param {Receipt} opening
+ * @param {Program} first
+ */
+export async function lastUpgrade({ id, names, height }, first) {
+  const name = names[first.imports.length];
+  for (let [pages, cursor] = [0, ""]; name && pages < PAGES_MAX; pages++) {
+    const page = await ifKept(
+      api.history(["names", name.publisher, name.label], cursor, PAGE_RECEIPTS),
+    );
+    for (const { emitter, value } of page?.receipts.flatMap((it) => it.events) ?? []) {
+      const hash = /^\("upgraded", .*?([0-9a-f]{64})/.exec(value)?.[1];
+      if (hash && emitter?.deployment === id) return { program: await ifKept(api.program(hash)) };
+    }
+    if (!page?.more || page.receipts.some((it) => it.height < height)) break;
+    cursor = page.cursor;
+  }
+  return undefined;
+}
+
+/**
  * The receipts of the last cut, and of the last that said anything, as a refund may come after that.
  * @param {Receipt[]} heard
  */

@@ -3,7 +3,7 @@ import { formatAddress, hexOf } from "./address.js";
 import { api, ifCurrent, ifKnown } from "./api.js";
 import { assetsCard, issueCard } from "./assets.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
-import { Ending } from "./ending.js";
+import { Ending, lastUpgrade } from "./ending.js";
 import { assetId } from "./ids.js";
 import { place } from "./place.js";
 import {
@@ -66,6 +66,10 @@ export async function deploymentPage(id) {
   const program = isProgram(receipt.program)
     ? await ifCurrent(ifKnown(api.program(receipt.program)))
     : undefined;
+  const code =
+    !terms && program?.service && receipt.status === "executed"
+      ? await pastCodeCards(receipt, program)
+      : codeCards(terms, program, receipt.faults);
   const isPart = !receipt.wholeRun && receipt.earlierReceipts !== undefined;
   const isRunning = receipt.status === "running";
   return [
@@ -83,10 +87,7 @@ export async function deploymentPage(id) {
       ),
     receipt.refusal && refusalCard(receipt.refusal),
     terms && termsCard(terms),
-    columns(codeCards(terms, program, receipt.faults), [
-      chargeCard(receipt),
-      ...effectCards(receipt),
-    ]),
+    columns(code, [chargeCard(receipt), ...effectCards(receipt)]),
     isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
     receipt.moreFollowUps &&
@@ -109,6 +110,21 @@ function codeCards(terms, first, faults) {
         sourceCard(first, faults, "Replaced source"),
       ]
     : [sourceCard(first, faults, terms?.upgrade ? "Replaced source" : "Source")];
+}
+
+/**
+ * The same for a service whose terms are not to be had. Its first code need not be its last.
+ * @param {import("./api.js").Receipt} opening
+ * @param {import("./api.js").Program} first
+ */
+async function pastCodeCards(opening, first) {
+  const last = await lastUpgrade(opening, first);
+  return last
+    ? [
+        sourceCard(last.program, [], "Source, since the upgrade that it announced"),
+        sourceCard(first, [], "Replaced source"),
+      ]
+    : [sourceCard(first, [], "Source that it began with")];
 }
 
 /** @param {import("./api.js").Receipt} receipt */
@@ -170,7 +186,7 @@ async function describePurse(address) {
     holdings.length > 0 &&
       card(
         "Where it is held",
-        el("div.amounts", table(["All or most drawn by", "In a", "At", "#Tokens"], holdings)),
+        table(["All or most drawn by", "In a", "At", "#Tokens"], holdings),
         unlisted > 0 &&
           el(
             "p.note",

@@ -6,6 +6,7 @@ import { topicOf } from "./ids.js";
 /** @import { Fault, Program, Receipt, Refusal } from "./api.js" */
 
 const PARTIES_MAX = 2;
+const GIST_LENGTH_MAX = 1_000;
 
 /** @type {Record<string, string>} */
 const ADVICE = {
@@ -61,7 +62,11 @@ function fuel({ status, charge, bound }) {
  */
 function gist({ refusal, faults, events, output }, purse) {
   const event = events.find(({ topic }) => topic === purse);
-  return refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0] ?? events[0]?.value;
+  const said = refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0] ?? events[0]?.value;
+  // A part of a value could pass for the whole.
+  return said && said.length > GIST_LENGTH_MAX
+    ? el("span.note", `${count(said.length)} characters. Open the deployment to read them.`)
+    : said;
 }
 
 /**
@@ -207,8 +212,7 @@ export function effectCards(receipt) {
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
     told.length > 0 && card("Events", table(["From", "To", "Value"], told)),
     called.length > 0 && card("Names", table(["Label", "Publisher"], called)),
-    moves.length > 0 &&
-      card("Movements", el("div.amounts", table(["Purse", "For", "#Amount", "With"], moves))),
+    moves.length > 0 && card("Movements", table(["Purse", "For", "#Amount", "With"], moves)),
   ];
 }
 

@@ -1,13 +1,21 @@
-// What a running contract was deployed with.
+// What a running contract was deployed with, and who can change it. Every page shows it alike.
 import { formatAddress } from "./address.js";
 import { assetLink } from "./assets.js";
-import { card, el, hashLink, link, table } from "./dom.js";
+import { card, count, el, facts, hashLink, link, table, utc } from "./dom.js";
 
 /**
- * @import { Name, Program } from "./api.js"
+ * @import { Name, Program, Tokens } from "./api.js"
  * @typedef {{int?: string, uri?: string, bytes?: string, tuple?: unknown[], set?: unknown[], map?: unknown[][]}} Tagged
- * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string, upgradeProgram?: Program}} Terms
+ * @typedef {{admin: string, noticeMs: Tokens, posted?: {program: string, dueMs: Tokens}}} Upgradable
+ * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string, upgradable?: Upgradable, upgradeProgram?: Program}} Terms
  */
+
+/** A `Date` cannot be later. */
+const DATE_MS_MAX = 8.64e15;
+
+/** @param {Tokens} timeMs */
+export const when = (timeMs) =>
+  timeMs > DATE_MS_MAX ? `${count(timeMs)} ms` : utc(Number(timeMs));
 
 /**
  * A value as source would spell it.
@@ -50,20 +58,45 @@ const purseLink = (address) =>
   link(["purse", formatAddress(address)], el("code", formatAddress(address)));
 
 /**
- * The validator serves this script too, so no check that it made would be worth anything.
+ * What has replaced its code, and what may.
  * @param {Terms} terms
  */
-export function termsCard(terms) {
-  const { deployment, program, signers, purses = [], imports = [], upgrade } = terms;
-  return card(
-    "Terms",
+function changes({ program, upgrade, upgradeProgram, upgradable }) {
+  const posted = upgradable?.posted;
+  return [
     upgrade &&
       el(
         "p",
         "It has been upgraded. Its calls now go to the code of ",
+        ...(upgradeProgram ? [hashLink("program", upgradeProgram.hash), ", posted by "] : []),
         hashLink("deployment", upgrade),
         ".",
       ),
+    program.service &&
+      facts({
+        Upgradable: upgradable
+          ? el(
+              "span",
+              "By ",
+              hashLink("purse", upgradable.admin),
+              `, who can take all that it holds after ${count(upgradable.noticeMs)} ms of notice`,
+            )
+          : "No. Its code is final",
+        "Next code":
+          posted && el("span", hashLink("program", posted.program), ` from ${when(posted.dueMs)}`),
+      }),
+  ];
+}
+
+/**
+ * The validator serves this script too, so no check that it made would be worth anything.
+ * @param {Terms} terms
+ */
+export function termsCard(terms) {
+  const { deployment, program, signers, purses = [], imports = [] } = terms;
+  return card(
+    "Terms",
+    ...changes(terms),
     table(
       ["Kind", "Name", "Value"],
       [
