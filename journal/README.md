@@ -44,6 +44,7 @@
 - [Reading a contract's terms](contract-terms.md)
 - [Running services](services-runtime.md)
 - [Backpressure from execution](backpressure.md)
+- [Binding finality](binding-finality.md)
 - [Counting services' work](metering-services.md)
 
 ## Consensus and the network

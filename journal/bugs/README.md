@@ -16,7 +16,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A split's `else ()` can waive a price](empty-else-waives-a-price.md) | none | [`MovesTest.aSplitsEmptyElseWaivesNoPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) is expected to fail |
 | [An ended service keeps stray assets, and money for a frozen heir](ended-service-keeps-stray-assets.md) | none | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) is expected to fail |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
-| [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail. [`OrphansTest`](../../tools/sim/src/test/java/tollgate/sim/stories/OrphansTest.java) shows what is fixed |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none, since it was not reproduced |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
@@ -65,6 +64,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) |
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
 | [Sound programs that 0.4.0 proved were refused with advice that did not fit them](advice-for-sound-programs.md) | `break-prover3/sound-programs-refused` | [`AdviceTest.aFeeHelperRehomesWhatItAnswersWith`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.anUpgradeRehomesAPartysTopUp`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.aParameterLimitsAListBesideALiteral`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.twoDebitsStandInOneBlock`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
 | [Two pieces of the compiler's advice would pay the wrong party](advice-pays-the-wrong-party.md) | none | [`sources.txt`](../../calculus/service-compiler/src/test/resources/sources.txt) |

@@ -1,14 +1,15 @@
 # A full cut can drop a deployment unjudged, though its block is final
 
 - Ids: the first disagreement of [the promises](../settling-the-promises.md)
-- Status: open
+- Status: fixed under rules 8
 - Found by: a model, reading the documents of 0.6.0
-- Test: [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail. [`OrphansTest`](../../tools/sim/src/test/java/tollgate/sim/stories/OrphansTest.java) shows what is fixed
-- Meanwhile: count only a receipt as saved, and send the same deployment again, as the clients do
+- Test: [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java), [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) and [`OrphansTest`](../../tools/sim/src/test/java/tollgate/sim/stories/OrphansTest.java)
 
 **Seen.** The brief calls a deployment saved once its block is final. Of 3,000 payments in one cut, about a third get no receipt. Their validator proposes them twice more, but not if it stops. No client is told that such a deployment is saved, and its id stays free.
 
 **Cause.** Consensus orders blocks before anyone knows what they cost to run. The ledger bounds both a cut's work and its queue.
+
+**Fix.** The ledger [queues what a cut has no time for](../binding-finality.md). The rest of this page is about rules 7.
 
 **Fixed in part.** Every validator runs the cut, and so knows what it dropped. `Orphans` keeps those of other lanes, and sends them to its own door if no lane brings them again. No cut's result changes.
 In the simulator a cut dropped 432 of a block's 1,000 loops, and their validator was killed. They never ran. Now all 1,000 do with no client's help, also with two of seven killed.
@@ -19,7 +20,7 @@ A model tester then filled the ledger's table of programs, and 248 of 338 never 
 
 **Cost.** Up to 10 MiB of heap. Nothing more is sent while the first lane keeps trying.
 
-**What remains.** The ledger itself still forgets them. One never runs if its validator stops and also:
+**What remained.** The ledger itself still forgets them. One never runs if its validator stops and also:
 - over 4 MiB of others, some 10,000 payments, are waiting so, and its lane is past its share of 4 MiB more;
 - or its window closes, or 11 minutes pass, before any door has room for a retry or its import is published;
 - or the ledger does not keep its program, and cuts carry 2 MiB of other such programs meanwhile;

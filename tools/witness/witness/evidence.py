@@ -138,10 +138,11 @@ class Evidence:
 
     @cached_property
     def receipts(self) -> dict[bytes, list[Receipt]]:
-        """Each id's receipts in the history, oldest first."""
+        """Each id's receipts in the history, oldest first, but for one that only queues it."""
         by_id = defaultdict(list)
         for receipt in (receipt for cut in self.history for receipt in cut.receipts):
-            by_id[receipt.id].append(receipt)
+            if not receipt.is_queued():
+                by_id[receipt.id].append(receipt)
         return dict(by_id)
 
     @cached_property

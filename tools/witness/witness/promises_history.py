@@ -189,12 +189,16 @@ def no_drift(evidence: Evidence) -> Iterator[Finding]:
 
 def time_goes_forward(evidence: Evidence) -> Iterator[Finding]:
     """So a window that has closed stays closed, and nothing is accepted outside its own."""
+    queued: set[bytes] = set()
     for cut in evidence.history:
         is_later = cut.checkpoint.time_ms > cut.below.time_ms
         yield expect(is_later, f"height {cut.checkpoint.height} is no later than its parent")
         for receipt in cut.receipts:
             payment = evidence.payments.get(receipt.id)
-            if payment and payment.until_ms and receipt.debits:
+            is_first = (receipt.debits or receipt.is_queued()) and receipt.id not in queued
+            if receipt.is_queued():
+                queued.add(receipt.id)
+            if payment and payment.until_ms and is_first:
                 is_in_time = payment.from_ms <= cut.checkpoint.time_ms <= payment.until_ms
                 yield expect(is_in_time, f"{payment.id} was accepted outside its window")
 

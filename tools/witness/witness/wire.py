@@ -145,6 +145,11 @@ class Receipt:
     names: tuple[tuple[bytes, bytes], ...] = ()
     """The publisher and the label of each that it imported or published."""
 
+    def is_queued(self) -> bool:
+        """Whether it only says that the deployment waits. It takes at most its id's deposit."""
+        is_idle = not self.reductions and sum(self.charge) == self.deposit
+        return self.status == Status.RUNNING and is_idle and not self.links()
+
     def links(self) -> list[str]:
         """Its notes on the receipt before it in a run."""
         return [note for note in self.notes if note.startswith("after ")]

@@ -42,6 +42,16 @@ public interface Elsewhere {
     return 0;
   }
 
+  /** The time by which a deployment that starts in this cut ranks among deadlines. */
+  default long acceptedMs(Hash deployment, long cutMs) {
+    return cutMs;
+  }
+
+  /** When the oldest queued call to a signer's programs became final, or never. */
+  default long awaitedSinceMs(long signer) {
+    return Long.MAX_VALUE;
+  }
+
   default boolean hasLabel(Hash publisher, String label) {
     return false;
   }

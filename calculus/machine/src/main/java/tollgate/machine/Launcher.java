@@ -37,9 +37,10 @@ final class Launcher {
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
+    long acceptedMs = cut.purses().elsewhere().acceptedMs(id, cut.timeMs());
     Run run =
         Run.ofDeployment(
-            serial, id, cut.height(), cut.timeMs(), Account.of(demand), deployment.party());
+            serial, id, cut.height(), acceptedMs, Account.of(demand), deployment.party());
 
     Deposit deposit = deployment.deposit();
     Author author =

@@ -342,6 +342,12 @@ public final class Machine {
     return state.space().timetable().nextDueMs();
   }
 
+  /** The same among those of a name's program, or never. */
+  public long nextTimerMs(Publication name) {
+    var first = state.space().timetable().firstOf(name.author().serial());
+    return first == null ? Long.MAX_VALUE : first.dueMs();
+  }
+
   /** The tokens in terms whose home is a purse. */
   public long held(Hash purse) {
     return state.held().tokensOf(purse);

@@ -120,6 +120,7 @@ final class TimerSweep {
         || !precedence.isDue(first)
         || precedence.isHeld(first)
         || precedence.ahead(first) != null
+        || cut.purses().elsewhere().awaitedSinceMs(first.signer()) < first.dueMs()
         || cut.expectedCalls().holds(first)) {
       return Step.PASS_AUTHOR;
     }

@@ -77,6 +77,27 @@ public final class Deployed {
     return moved == null ? charter.latestMs() : new Decoder(moved).nat();
   }
 
+  /** When its first timer, its upgrade or its end is due. */
+  public long dueMs() {
+    OrderedMap.Entry timer = Layout.firstTimer(state());
+    Upgrade posted = posted();
+    long timerMs = timer == null ? Charter.NEVER : new Decoder(timer.value()).nat();
+    return Math.min(Math.min(timerMs, posted == null ? Charter.NEVER : posted.dueMs()), endMs());
+  }
+
+  /**
+   * Whether its own code ended it while calls were queued. That is no deadline, and shuts them out.
+   */
+  boolean wasClosed() {
+    byte[] end = state().get(Layout.END_KEY);
+    if (end == null) {
+      return false;
+    }
+    Decoder in = new Decoder(end);
+    in.nat();
+    return in.remaining() > 0;
+  }
+
   /** In the order by which its timers know them. */
   List<String> methodNames() {
     Upgrade upgrade = upgrade();

@@ -304,7 +304,7 @@ final class Evaluator {
     }
     Signature assumed = scope.direct.imports().get(term.service()).get(term.method());
     Scope callee = transaction.reach(scope.bindings.imports().get(term.service()));
-    transaction.cut.requireBefore(callee.state().endMs());
+    callee.state().requireLiving();
     primitives.requireUnfrozen(arguments);
     Routine method = callee.service().methods().get(callee.service().indexOf(assumed.name()));
     Hash caller = scope.speaker(term.purse());

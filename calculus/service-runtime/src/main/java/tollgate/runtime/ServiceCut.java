@@ -86,6 +86,7 @@ public final class ServiceCut {
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
   private long recordTicks;
+  private long callSinceMs = Long.MAX_VALUE;
   private long assetRecordTicks = ASSET_RECORD_TICKS;
 
   /** Whether some follow-up might have no room for what one more timer collects. */
@@ -131,7 +132,7 @@ public final class ServiceCut {
         continue;
       }
       Deployed service = Objects.requireNonNull(services.catalog.find(id));
-      if (mustWaitToSend(service)) {
+      if (isAwaited(service) || mustWaitToSend(service)) {
         countLoad(service);
         count(Prices.rowTicks(0));
         agenda.remove(service);
@@ -145,7 +146,8 @@ public final class ServiceCut {
         service = current(service);
       } while (ticks() < startTicks + Agenda.quantumTicks(weight)
           && !hasFullReceipt
-          && agenda.dueWeight(service, timeMs) <= weight);
+          && agenda.dueWeight(service, timeMs) <= weight
+          && !isAwaited(service));
     }
   }
 
@@ -154,6 +156,15 @@ public final class ServiceCut {
     return has(Letters.KNOW_THEIR_CAUSE)
         && service.charter().importAddresses().contains(Hash.ZERO)
         && world.mustWaitToSend(service.address());
+  }
+
+  /** Whether a queued call was final before the next thing that a service has to do was due. */
+  private boolean isAwaited(Deployed service) {
+    return hasQueuedCalls(service) && world.awaitedSinceMs(service.id()) < service.dueMs();
+  }
+
+  boolean hasQueuedCalls(Deployed service) {
+    return world.awaitedSinceMs(service.id()) != Long.MAX_VALUE;
   }
 
   /** The same service, with any upgrade that has been applied since. */
@@ -167,6 +178,14 @@ public final class ServiceCut {
   public Result run(DirectCall call) {
     startMeter();
     return Launch.run(call, this);
+  }
+
+  /** The same for one that has been queued since an earlier time. */
+  public Result run(DirectCall call, long sinceMs) {
+    callSinceMs = sinceMs;
+    Result result = run(call);
+    callSinceMs = Long.MAX_VALUE;
+    return result;
   }
 
   /** After the last call: writes assets' accounts, and sends home the deposits of those that go. */
@@ -251,8 +270,18 @@ public final class ServiceCut {
   /** It aborts the call if the service has ended. */
   Deployed living(Hash id) {
     Deployed service = services.catalog.find(id);
-    requireBefore(service == null ? 0 : service.endMs());
+    if (service == null || !isInTimeFor(service)) {
+      requireBefore(service == null ? 0 : service.endMs());
+    }
     return Objects.requireNonNull(service);
+  }
+
+  /** Whether the call that runs was final before a service's end, which has waited for it. */
+  boolean isInTimeFor(Deployed service) {
+    return callSinceMs < timeMs
+        && world.awaitedSinceMs(service.id()) <= callSinceMs
+        && callSinceMs < service.endMs()
+        && !service.wasClosed();
   }
 
   /** It aborts the call if a service's end has come. */

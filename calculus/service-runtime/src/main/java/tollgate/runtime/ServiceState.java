@@ -129,6 +129,20 @@ final class ServiceState {
     return movedEndMs.orElse(storedEndMs);
   }
 
+  /** It aborts the call if the end has come, unless that has waited for it. */
+  void requireLiving() {
+    if (movedEndMs.isPresent() || !transaction.cut.isInTimeFor(deployed)) {
+      transaction.cut.requireBefore(endMs());
+    }
+  }
+
+  /** See {@link Deployed#wasClosed}. */
+  private byte[] encodeEnd(long endMs) {
+    Encoder out = new Encoder(10).nat(endMs);
+    boolean closes = endMs <= transaction.cut.timeMs && transaction.cut.hasQueuedCalls(deployed);
+    return (closes ? out.bool(true) : out).toArray();
+  }
+
   /** Once {@code on end} has begun, the end is final. */
   void endAt(Value time) {
     long nowMs = transaction.cut.timeMs;
@@ -162,7 +176,7 @@ final class ServiceState {
       }
     }
     freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
-    movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, new Encoder(10).nat(end).toArray()));
+    movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, encodeEnd(end)));
     if (isToRefile || movedEndMs.isPresent()) {
       transaction.cut.services.agenda.file(deployed, transaction.cut.timeMs);
     }

@@ -36,6 +36,11 @@ public interface World {
     return false;
   }
 
+  /** When the oldest queued call to a service became final, or never. It goes by id. */
+  default long awaitedSinceMs(Hash service) {
+    return Long.MAX_VALUE;
+  }
+
   /** What is left of the capacity. It is negative past that. */
   default long freeBytes() {
     return Tariff.CAPACITY_BYTES_MAX;

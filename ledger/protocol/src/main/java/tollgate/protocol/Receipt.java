@@ -40,7 +40,7 @@ public record Receipt(
   public enum Status {
     /** Ran to its end. */
     EXECUTED,
-    /** Accepted, with work carried over to a later cut. */
+    /** Accepted, with work carried over to a later cut, or {@linkplain #isQueued queued}. */
     RUNNING,
     /** Never ran, and never will. */
     REFUSED,
@@ -166,6 +166,14 @@ public record Receipt(
         moved,
         said,
         refusal);
+  }
+
+  /**
+   * Whether it only says that the deployment is final and waits for its turn. It is no part of the
+   * run, whose receipts follow as if it were not there. A refusal may follow instead.
+   */
+  public boolean isQueued() {
+    return status == Status.RUNNING && bound == 0 && reductions == 0 && !hasEarlier();
   }
 
   /** Whether its run began in an earlier cut. See {@link WholeRun}. */

@@ -19,7 +19,8 @@ public record Applied(
     ReceiptTree receiptTree,
     List<Dropped> dropped,
     boolean hasCarriedWork,
-    long workTicks) {
+    long workTicks,
+    QueueLoad queue) {
 
   /** For rules that do not tell their work. */
   public Applied(
@@ -28,12 +29,12 @@ public record Applied(
       ReceiptTree receiptTree,
       List<Dropped> dropped,
       boolean hasCarriedWork) {
-    this(checkpoint, receipts, receiptTree, dropped, hasCarriedWork, 0);
+    this(checkpoint, receipts, receiptTree, dropped, hasCarriedWork, 0, QueueLoad.NONE);
   }
 
   /** With a checkpoint that shows which rules made it. */
   Applied under(int rules) {
     return new Applied(
-        checkpoint.under(rules), receipts, receiptTree, dropped, hasCarriedWork, workTicks);
+        checkpoint.under(rules), receipts, receiptTree, dropped, hasCarriedWork, workTicks, queue);
   }
 }

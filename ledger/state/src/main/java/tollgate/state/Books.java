@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -52,6 +53,7 @@ record Books(
     Services services,
     JudgedIds judged,
     DelayedQueue delayed,
+    FinalQueue queue,
     CarriedRuns carried,
     ProgramTable programs)
     implements Engine {
@@ -118,7 +120,15 @@ record Books(
     delayed.restore(store.records(RecordKind.DELAYED), machine);
     Services services = new Services(rules.edition(), rules.tariff(), serviceRecords(store));
     return new Books(
-        rules, store, machine, services, commons.judged(), delayed, carried, commons.programs());
+        rules,
+        store,
+        machine,
+        services,
+        commons.judged(),
+        delayed,
+        new FinalQueue(store, commons.programs()),
+        carried,
+        commons.programs());
   }
 
   /** Whether the rules in force have a change. */
@@ -147,7 +157,22 @@ record Books(
 
   @Override
   public boolean isDelayed(Hash id) {
-    return delayed.contains(id);
+    return delayed.contains(id) || queue.contains(id);
+  }
+
+  /** Whether it has had a first receipt, and has yet to begin. */
+  boolean isQueued(Hash id) {
+    return queue.contains(id) || delayed.isQueued(id);
+  }
+
+  @Override
+  public boolean isQueueFullFor(Hash payer) {
+    return queue.isFullFor(payer);
+  }
+
+  @Override
+  public Map<Integer, Long> queuedBytes() {
+    return queue.bytesByLane();
   }
 
   @Override
@@ -157,7 +182,7 @@ record Books(
 
   @Override
   public int delayedCount() {
-    return delayed.size();
+    return delayed.size() + queue.size();
   }
 
   @Override

@@ -27,8 +27,7 @@ import tollgate.runtime.DirectCall;
  * @param need absent for a direct call, whose proof tells its room
  * @param ready present for a direct call
  * @param demand the proved demand, with the deposit. Its {@link AssetDraws} come last
- * @param sinceMs the time of the cut that brought it
- * @param origin absent if that was an earlier cut
+ * @param origin absent if an earlier cut brought it
  */
 record Candidate(
     Call call,
@@ -37,8 +36,7 @@ record Candidate(
     List<Wanted> imports,
     Deposit deposit,
     Demand demand,
-    long cutsWaited,
-    long sinceMs,
+    Wait waited,
     @Nullable Origin origin)
     implements Claim {
   // A delayed candidate is examined again in every cut and pays nothing, so each thing to look up
@@ -50,6 +48,20 @@ record Candidate(
   private static final int DECODED_BYTES = 16;
 
   record Origin(int lane, Authorized entry) {}
+
+  /**
+   * How it has waited.
+   *
+   * @param cuts how many have delayed it
+   * @param sinceMs the time of the cut that brought it
+   * @param isQueued whether it has had a first receipt, and so is marked as judged and cannot
+   *     expire
+   */
+  record Wait(long cuts, long sinceMs, boolean isQueued) {
+    static Wait none(long timeMs) {
+      return new Wait(0, timeMs, false);
+    }
+  }
 
   static @Nullable Need needOf(Call call, Machine machine) {
     return call.isDirect() ? null : machine.needOf(call.instance(), call.intent()::toBytes);
@@ -107,7 +119,12 @@ record Candidate(
 
   @Override
   public long untilMs() {
-    return call.untilMs();
+    return waited.isQueued() ? Long.MAX_VALUE : call.untilMs();
+  }
+
+  @Override
+  public long cutsWaited() {
+    return waited.cuts();
   }
 
   @Override

@@ -21,6 +21,7 @@ import tollgate.machine.edition.Gate;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
+import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
@@ -37,7 +38,17 @@ final class CutRun {
 
   private static final Gate RATIONS_DELAYED_IMPORTS = Gate.since(5);
 
+  /**
+   * To wait for room, or for an import, costs nothing and may never end. So that strangers cannot
+   * hold the lanes back with it, one that has found no place among the delayed for so long is
+   * refused, but only while the queue is long.
+   */
+  private static final long BLOCKED_MS_MAX = 30_000;
+
+  private static final long LONG_QUEUE_BYTES = 4 << 20;
+
   private final Books books;
+  private final boolean isQueueLong;
   private final CheckedCut cut;
   private final Checkpoint previous;
   private final Workers workers;
@@ -48,16 +59,23 @@ final class CutRun {
   private final List<Dropped> dropped = new ArrayList<>();
   private final Map<Hash, Candidate> started;
   private final Map<Hash, Post.Mail> posted = new HashMap<>();
-  private final List<Receipt> refusals = new ArrayList<>();
-  private final Set<Hash> refusedIds = new HashSet<>();
+  private final Set<Hash> putOff = new HashSet<>();
 
-  /** Those that no run keeps: of refusals and of direct calls. */
+  /** Those of refusals, and of what is queued. */
+  private final List<Receipt> notRun = new ArrayList<>();
+
+  /** The ids of those that took a deposit, which the machine reports too. */
+  private final Set<Hash> keptUnrun = new HashSet<>();
+
+  /** Those that no run keeps: of refusals, of what is queued and of direct calls. */
   private final List<KeptId> idsToKeep = new ArrayList<>();
 
   CutRun(Books books, Checkpoint previous, CheckedCut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), books.rules().cutSize().deploymentsMax());
     this.books = books;
     this.cut = cut;
+    this.isQueueLong =
+        books.queuedBytes().values().stream().mapToLong(it -> it).sum() > LONG_QUEUE_BYTES;
     this.previous = previous;
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
@@ -73,19 +91,18 @@ final class CutRun {
       books.delayed().rationImports(cut.height(), pricing.imports());
     }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
+    QueueTurn turn = new QueueTurn(books, cut, pricing);
+    delayed.addAll(turn.candidates());
+    Entries entries = new Entries(books, cut, pricing, turn.weight());
     List<Candidate> fair =
         Intake.lightPayersFirst(
-            MergeOrder.of(
-                delayed,
-                new Entries(books, cut, pricing).candidates(workers, dropped),
-                cut.height()),
+            MergeOrder.of(delayed, entries.candidates(workers, dropped), cut.height()),
             delayed.size());
     List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
     AssetDraws draws = new AssetDraws(books.services().assets(), order);
-    List<Ruling> rulings =
-        draws.explained(
-            Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, draws, cut.timeMs())));
-    Outcome outcome = run(order, rulings);
+    CutStanding standing = new CutStanding(books, pricing, draws, cut.timeMs());
+    List<Ruling> rulings = draws.explained(Merge.judge(order, cut.timeMs(), standing));
+    Outcome outcome = run(order, rulings, standing, entries.surplus());
 
     EncodedReceipts receipts =
         new EncodedReceipts(receipts(direct.progressWith(outcome.progress())), workers);
@@ -102,16 +119,22 @@ final class CutRun {
             previous.receiptCount() + receipts.size(),
             outcome.pairings(),
             checkedSupply(previous.supply(), outcome.totals(), receipts));
-    return new Applied(checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks());
+    QueueLoad queue = new QueueLoad(books.queuedBytes(), putOff);
+    return new Applied(
+        checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks(), queue);
   }
 
   /**
    * A ruling rests only on those before it, so the cut can end anywhere in the order. It ends where
-   * there is no time for the next deployment. The rest are not judged, and never ran, but for
-   * direct calls: those run first, and stay accepted if the machine stops short of them, since that
-   * only leaves more in their purses. So does a direct call that was put off.
+   * there is no time for the next deployment. The rest are crowded out, but for direct calls: those
+   * run first, and stay accepted if the machine stops short of them, since that only leaves more in
+   * their purses. So does a direct call that was put off.
    */
-  private Outcome run(List<Candidate> order, List<Ruling> rulings) {
+  private Outcome run(
+      List<Candidate> order,
+      List<Ruling> rulings,
+      CutStanding standing,
+      List<Entries.Surplus> surplus) {
     int accepted = 0;
     int end = 0;
     int refusedMax = books.rules().cutSize().deploymentsMax();
@@ -127,11 +150,15 @@ final class CutRun {
       plain.add(mail.deployment());
       posted.put(mail.deployment().id(), mail);
     }
+    Deadlines deadlines = new Deadlines(books, pricing.imports());
     int[] positions = new int[plain.size() + accepted + 1];
     for (int position = 0; position < end; position++) {
       Candidate candidate = order.get(position);
       if (rulings.get(position) == Ruling.Plain.ACCEPT && !candidate.call().isDirect()) {
         positions[plain.size()] = position;
+        if (deadlines.haveComeFor(candidate, cut.timeMs())) {
+          direct.backdate(candidate.id(), candidate.waited().sinceMs());
+        }
         plain.add(candidate.accepted(candidate.id(), pricing.imports()));
       }
     }
@@ -153,7 +180,9 @@ final class CutRun {
           position < end
               && rulings.get(position) == Ruling.Plain.ACCEPT
               && order.get(position).call().isDirect();
-      if (direct.wasPutOff(position) || (position >= judged && !hasRun)) {
+      boolean isCopy =
+          rulings.get(position) == Ruling.Plain.DUPLICATE && books.has(FinalQueue.BINDS);
+      if (direct.wasPutOff(position) || (position >= judged && !hasRun && !isCopy)) {
         kept.set(position, Ruling.Plain.CROWDED_OUT);
       }
     }
@@ -161,15 +190,120 @@ final class CutRun {
     for (int position = 0; position < order.size(); position++) {
       Candidate candidate = order.get(position);
       Ruling ruling = kept.get(position);
-      if (candidate.origin() != null || ruling != Ruling.Plain.CROWDED_OUT) {
+      CutStanding.Lack lack = standing.lackFor(candidate);
+      // The delayed hold no deadline, so one that only awaits its turn is queued instead.
+      boolean awaitsTurn = ruling == Ruling.Plain.DELAY && isBrief(lack);
+      if ((ruling == Ruling.Plain.CROWDED_OUT || awaitsTurn) && books.has(FinalQueue.BINDS)) {
+        keepWaiting(candidate, rulings.get(position), lack, remainders);
+      } else if (candidate.origin() != null || ruling != Ruling.Plain.CROWDED_OUT) {
         enact(ruling, candidate, position, remainders);
       }
+      if (ruling == Ruling.Plain.DELAY
+          && lack == CutStanding.Lack.ROOM
+          && books.has(FinalQueue.BINDS)) {
+        bindDelayed(candidate, remainders);
+      }
     }
+    surplus.forEach(it -> queueIfNew(it.call(), it.origin(), remainders));
     return open.close(idsToKeep);
+  }
+
+  /** For one that the cut had no time for, or that found no place among the delayed. */
+  private void keepWaiting(
+      Candidate candidate, Ruling ofMerge, CutStanding.@Nullable Lack lack, Remainders remainders) {
+    boolean isBlocked =
+        (ofMerge == Ruling.Plain.CROWDED_OUT || ofMerge == Ruling.Plain.DELAY) && !isBrief(lack);
+    if (candidate.origin() instanceof Candidate.Origin origin) {
+      queue(candidate.call(), origin, isBlocked, remainders);
+    } else if (!books.queue().contains(candidate.id())) {
+      if (ofMerge == Ruling.Plain.ACCEPT || lack != null) {
+        bindDelayed(candidate, remainders);
+      }
+    } else if (isBlocked && ofMerge == Ruling.Plain.CROWDED_OUT) {
+      if (isQueueLong && cut.timeMs() - candidate.waited().sinceMs() >= BLOCKED_MS_MAX) {
+        refuse(candidate, new Refusal.QueueFull(candidate.call().payer()), remainders);
+      } else {
+        books.queue().moveToBack(candidate.call(), /* isBlocked= */ true);
+      }
+    } else if (lack == CutStanding.Lack.TURN) {
+      books.queue().moveToBack(candidate.call(), /* isBlocked= */ false);
+    }
+  }
+
+  private static boolean isBrief(CutStanding.@Nullable Lack lack) {
+    return lack == CutStanding.Lack.TIME || lack == CutStanding.Lack.TURN;
+  }
+
+  private void queueIfNew(Call call, Candidate.Origin origin, Remainders remainders) {
+    Hash id = call.id();
+    if (started.containsKey(id)
+        || keptUnrun.contains(id)
+        || books.isDelayed(id)
+        || books.isJudged(id, call.intent().window())) {
+      drop(origin, Dropped.Reason.DUPLICATE);
+    } else {
+      queue(call, origin, /* isBlocked= */ false, remainders);
+    }
+  }
+
+  private void queue(Call call, Candidate.Origin origin, boolean isBlocked, Remainders remainders) {
+    if (call.untilMs() < cut.timeMs()) {
+      drop(origin, Dropped.Reason.STALE);
+    } else if (!bind(call, remainders)) {
+      drop(origin, Dropped.Reason.UNFUNDED);
+    } else {
+      books.programs().noteUse(call.program(), cut.timeMs());
+      books
+          .queue()
+          .add(
+              call,
+              new FinalQueue.Arrival(origin.lane(), cut.height(), cut.timeMs(), notRun.size()),
+              isBlocked);
+      if (!isBlocked) {
+        putOff.add(call.id());
+      }
+    }
+  }
+
+  private void bindDelayed(Candidate candidate, Remainders remainders) {
+    if (!candidate.waited().isQueued() && bind(candidate.call(), remainders)) {
+      books.delayed().onQueued(candidate.id());
+    }
+  }
+
+  /** Marks a call as judged and gives it a first receipt, unless its id cannot be paid for. */
+  private boolean bind(Call call, Remainders remainders) {
+    KeptId kept = pricing.keptIdOf(call);
+    if (!keepUnrun(kept, remainders)) {
+      return false;
+    }
+    if (kept == null) {
+      books.judged().add(call.id(), call.untilMs());
+    }
+    notRun.add(writer.queued(call, kept));
+    return true;
+  }
+
+  /** No id is kept for long for nothing. Returns whether its payer can put up what that takes. */
+  private boolean keepUnrun(@Nullable KeptId kept, Remainders remainders) {
+    if (kept == null) {
+      return true;
+    }
+    if (!remainders.take(kept.payer(), kept.tokens())) {
+      return false;
+    }
+    keptUnrun.add(kept.id());
+    idsToKeep.add(kept);
+    return true;
+  }
+
+  private void drop(Candidate.Origin origin, Dropped.Reason reason) {
+    dropped.add(new Dropped(origin.lane(), origin.entry(), reason));
   }
 
   private boolean hasCarriedWork() {
     return books.machine().carried() > 0
+        || books.queue().size() > 0
         || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs()
         || books.services().nextDueMs().orElse(Long.MAX_VALUE) <= cut.timeMs();
   }
@@ -186,7 +320,11 @@ final class CutRun {
     switch ((Ruling.Plain) ruling) {
       case ACCEPT -> accept(candidate);
       case DELAY -> {
-        if (origin != null) {
+        boolean leavesQueue = books.queue().contains(candidate.id());
+        if (leavesQueue) {
+          books.queue().remove(candidate.id());
+        }
+        if (origin != null || leavesQueue) {
           boolean isRationed =
               books.has(ImportAllowance.RATIONS_LOOK_UPS)
                   && pricing.imports().isMissingFor(candidate.id());
@@ -198,11 +336,11 @@ final class CutRun {
       }
       case CROWDED_OUT -> {
         Objects.requireNonNull(origin, "one that waits already keeps its place");
-        dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.CROWDED_OUT));
+        drop(origin, Dropped.Reason.CROWDED_OUT);
       }
       case DUPLICATE -> {
         Objects.requireNonNull(origin, "a delayed id is not judged, and comes first");
-        dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.DUPLICATE));
+        drop(origin, Dropped.Reason.DUPLICATE);
       }
     }
   }
@@ -216,31 +354,28 @@ final class CutRun {
     }
   }
 
-  /** No id is kept for long for nothing. If its payer cannot put that up, it is not judged. */
+  /** If its id cannot be paid for, it is not judged. */
   private void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
-    KeptId kept = candidate.deposit().keptId();
     Candidate.Origin origin = candidate.origin();
-    if (kept == null || remainders.take(kept.payer(), kept.tokens())) {
+    if (keepUnrun(candidate.deposit().keptId(), remainders)) {
       markJudged(candidate);
-      refusals.add(writer.refused(candidate, refusal));
-      if (kept != null) {
-        refusedIds.add(kept.id());
-        idsToKeep.add(kept);
-      }
+      notRun.add(writer.refused(candidate, refusal));
     } else if (origin == null) {
       books.delayed().remove(candidate.id());
     } else {
-      dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.UNFUNDED));
+      drop(origin, Dropped.Reason.UNFUNDED);
     }
   }
 
   private void markJudged(Candidate candidate) {
-    if (candidate.deposit().keptId() == null) {
+    if (candidate.deposit().keptId() == null && !candidate.waited().isQueued()) {
       books.judged().add(candidate.id(), candidate.untilMs());
     } else if (books.has(SHELVES_PUBLISHERS) && candidate.call().publishes()) {
       books.judged().add(candidate.id(), cut.timeMs() + Window.BRIEF_MS_MAX);
     }
-    if (candidate.origin() == null) {
+    if (books.queue().contains(candidate.id())) {
+      books.queue().remove(candidate.id());
+    } else if (candidate.origin() == null) {
       books.delayed().remove(candidate.id());
     }
   }
@@ -254,12 +389,12 @@ final class CutRun {
         i ->
             drafts[i] =
                 Receipts.itemised(receipt(reported.get(i), earlier[i]), reported.get(i), books));
-    List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
+    List<Receipt> receipts = new ArrayList<>(drafts.length + notRun.size());
     int unreported = started.size() + posted.size();
     for (int i = 0; i < drafts.length; i++) {
       Receipt receipt = drafts[i];
       Receipt before = earlier[i];
-      if (refusedIds.contains(receipt.id())) {
+      if (keptUnrun.contains(receipt.id())) {
         continue;
       }
       unreported -= receipt.status() != Receipt.Status.FOLLOW_UP && before == null ? 1 : 0;
@@ -270,7 +405,7 @@ final class CutRun {
       receipts.add(goesOn ? books.carried().carry(receipt) : receipt);
     }
     Invariant.check(unreported == 0, "every accepted deployment is reported");
-    receipts.addAll(refusals);
+    receipts.addAll(notRun);
     return receipts;
   }
 

@@ -3,7 +3,10 @@ package tollgate.state;
 import static tollgate.merge.Ruling.Plain.ACCEPT;
 import static tollgate.merge.Ruling.Plain.DELAY;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Prefetch;
 import tollgate.kernel.ChannelType;
@@ -28,13 +31,25 @@ final class CutStanding implements LedgerView<Candidate> {
   /** A plain caller's bytes must show that a name's code can be replaced. A service's cannot. */
   private static final Gate CHECKS_UPGRADABLE_MARK = Gate.since(7);
 
+  /** What the ledger lacks for a candidate that is in order. */
+  enum Lack {
+    TIME,
+    /** It is behind one of the {@link Deadlines}. */
+    TURN,
+    /** Of this there may never be more. */
+    ROOM
+  }
+
   private final Books books;
   private final Pricing pricing;
   private final AssetDraws draws;
   private final long timeMs;
   private final OpenNames openNames;
+  private final Deadlines deadlines;
   private final ReservedRoom reserved;
+  private final Map<Hash, Lack> lacks = new HashMap<>();
   private int vacancies;
+  private boolean heedsQueue = true;
 
   CutStanding(Books books, Pricing pricing, AssetDraws draws, long timeMs) {
     this.draws = draws;
@@ -42,13 +57,21 @@ final class CutStanding implements LedgerView<Candidate> {
     this.books = books;
     this.timeMs = timeMs;
     this.openNames = new OpenNames(books);
+    this.deadlines = new Deadlines(books, pricing.imports());
     this.reserved = new ReservedRoom(books, pricing);
     this.vacancies = books.machine().vacancies();
   }
 
+  /** For a dry run, which cannot wait for anything in the queue to run first. */
+  CutStanding ignoringQueue() {
+    heedsQueue = false;
+    return this;
+  }
+
   @Override
   public boolean isJudged(Candidate candidate) {
-    return books.isJudged(candidate.id(), candidate.call().intent().window());
+    return !candidate.waited().isQueued()
+        && books.isJudged(candidate.id(), candidate.call().intent().window());
   }
 
   @Override
@@ -82,6 +105,9 @@ final class CutStanding implements LedgerView<Candidate> {
         return ruling;
       }
     }
+    if (heedsQueue && deadlines.mustWait(candidate)) {
+      return delayFor(Lack.TURN, candidate);
+    }
     Ruling typed = openNames.examine(candidate);
     if (typed != ACCEPT) {
       return typed;
@@ -94,9 +120,23 @@ final class CutStanding implements LedgerView<Candidate> {
       return ACCEPT;
     }
     Hash payer = candidate.call().payer();
-    return vacancies == 0 || books.machine().isBehind(payer) || !reserved.leavesEnoughFor(candidate)
-        ? DELAY
-        : ACCEPT;
+    if (books.machine().isBehind(payer)) {
+      return delayFor(Lack.ROOM, candidate);
+    }
+    if (vacancies == 0) {
+      return delayFor(Lack.TIME, candidate);
+    }
+    return reserved.leavesEnoughFor(candidate) ? ACCEPT : delayFor(Lack.ROOM, candidate);
+  }
+
+  /** Absent unless that is why it was told to wait. */
+  @Nullable Lack lackFor(Candidate candidate) {
+    return lacks.get(candidate.id());
+  }
+
+  private Ruling delayFor(Lack lack, Candidate candidate) {
+    lacks.put(candidate.id(), lack);
+    return DELAY;
   }
 
   @Override
@@ -120,7 +160,9 @@ final class CutStanding implements LedgerView<Candidate> {
     boolean isPlain = direct == null && pricing.imports().published(wanted.key()) != null;
     Deployed service = isPlain ? null : pricing.imports().service(wanted.key());
     if (service != null && service.id().equals(wanted.pin())) {
-      if (timeMs >= service.endMs()) {
+      long sinceMs = importer.waited().sinceMs();
+      boolean isHeld = books.queue().heldSinceMs(service.id()) <= sinceMs;
+      if ((isHeld ? sinceMs : timeMs) >= service.endMs()) {
         return refuse(new Refusal.ImportRetired(importOf(importer, index)));
       }
       return acceptIf(
@@ -137,12 +179,17 @@ final class CutStanding implements LedgerView<Candidate> {
       return acceptIf(
           direct == null && !hidesMark && allowsSends(found.type(), assumed), importer, index);
     }
+    if (books.isQueued(wanted.pin())) {
+      return heedsQueue
+          ? delayFor(Lack.ROOM, importer)
+          : refuse(new Refusal.ImportMissing(importOf(importer, index)));
+    }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {
       return refuse(new Refusal.ImportRetired(importOf(importer, index)));
     }
     pricing.imports().onMissingFor(importer.id());
-    return timeMs - importer.sinceMs() < IMPORT_WAIT_MS_MAX
+    return timeMs - importer.waited().sinceMs() < IMPORT_WAIT_MS_MAX
         ? DELAY
         : refuse(new Refusal.ImportMissing(importOf(importer, index)));
   }

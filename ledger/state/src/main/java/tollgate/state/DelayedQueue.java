@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -33,6 +34,7 @@ final class DelayedQueue {
    * @param isRationed whether that was for an import that is still missing, under rules 6 or later.
    *     Only then does the record have a byte for it. One that waits for funds must not be
    *     rationed: it would lose its turn, and free its room for another
+   * @param isQueued as in {@link Candidate.Wait}. Only then does the record have a byte for it
    */
   private record Waiting(
       long height,
@@ -41,9 +43,14 @@ final class DelayedQueue {
       Call call,
       @Nullable Need need,
       List<Wanted> imports,
-      boolean isRationed) {
+      boolean isRationed,
+      boolean isQueued) {
     Waiting unrationed() {
-      return new Waiting(height, position, sinceMs, call, need, imports, false);
+      return new Waiting(height, position, sinceMs, call, need, imports, false, isQueued);
+    }
+
+    Waiting queued() {
+      return new Waiting(height, position, sinceMs, call, need, imports, isRationed, true);
     }
   }
 
@@ -78,10 +85,10 @@ final class DelayedQueue {
   List<Candidate> candidatesAt(long height, Pricing pricing) {
     List<Candidate> candidates = new ArrayList<>(queue.size());
     for (Waiting waiting : queue.values()) {
-      long cuts = height - waiting.height();
+      Candidate.Wait waited =
+          new Candidate.Wait(height - waiting.height(), waiting.sinceMs(), waiting.isQueued());
       candidates.add(
-          pricing.candidate(
-              waiting.call(), waiting.need(), waiting.imports(), cuts, waiting.sinceMs(), null));
+          pricing.candidate(waiting.call(), waiting.need(), waiting.imports(), waited, null));
     }
     return candidates;
   }
@@ -91,11 +98,22 @@ final class DelayedQueue {
         new Waiting(
             height,
             position,
-            candidate.sinceMs(),
+            candidate.waited().sinceMs(),
             candidate.call(),
             candidate.need(),
             candidate.imports(),
-            isRationed));
+            isRationed,
+            candidate.waited().isQueued()));
+  }
+
+  boolean isQueued(Hash id) {
+    Waiting waiting = queue.get(id);
+    return waiting != null && waiting.isQueued();
+  }
+
+  /** It has had a first receipt. */
+  void onQueued(Hash id) {
+    put(Objects.requireNonNull(queue.get(id)).queued());
   }
 
   /** It goes on waiting, for something else. */
@@ -112,7 +130,9 @@ final class DelayedQueue {
     Encoder out = new Encoder(2048);
     out.nat(waiting.height()).nat(waiting.position()).nat(waiting.sinceMs());
     call.intent().encode(out).bytes(call.program().bytes());
-    if (waiting.isRationed()) {
+    if (waiting.isQueued()) {
+      out.bool(waiting.isRationed()).bool(true);
+    } else if (waiting.isRationed()) {
       out.bool(true);
     }
     store.put(RecordKind.DELAYED, call.id(), out.toArray());
@@ -147,6 +167,7 @@ final class DelayedQueue {
         call,
         Candidate.needOf(call, machine),
         Wanted.allOf(call.intent().imports()),
+        in.remaining() > 0 && in.bool(),
         in.remaining() > 0 && in.bool());
   }
 }

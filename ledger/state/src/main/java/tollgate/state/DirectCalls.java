@@ -66,6 +66,7 @@ final class DirectCalls implements Elsewhere {
   private final BitSet putOff = new BitSet(0);
   private long ticksMax;
   private boolean hasOverrun;
+  private final Map<Hash, Long> backdatedMs = new HashMap<>();
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
   private final Map<Hash, List<Amount>> collected = new HashMap<>();
@@ -98,6 +99,11 @@ final class DirectCalls implements Elsewhere {
     @Override
     public long balance(Hash address) {
       return balances.balance(address);
+    }
+
+    @Override
+    public long awaitedSinceMs(Hash service) {
+      return books.queue().heldSinceMs(service);
     }
 
     @Override
@@ -171,7 +177,8 @@ final class DirectCalls implements Elsewhere {
       return false;
     }
     long before = cut.ticks();
-    calls.add(noted(cut.run(Objects.requireNonNull(candidate.ready()))));
+    calls.add(
+        noted(cut.run(Objects.requireNonNull(candidate.ready()), candidate.waited().sinceMs())));
     // Imports that have grown can make one call fill a cut, for work that it did not declare.
     if (!hasOverrun && cut.ticks() - before > fullTicks / 2 && books.has(SHARES_TIME)) {
       hasOverrun = true;
@@ -267,6 +274,21 @@ final class DirectCalls implements Elsewhere {
   @Override
   public View view(Hash key, String name, LongConsumer loading) {
     return books.services().view(key, name, height, timeMs, loading);
+  }
+
+  /** Has the machine rank a plain deployment by when it became final. */
+  void backdate(Hash deployment, long sinceMs) {
+    backdatedMs.put(deployment, sinceMs);
+  }
+
+  @Override
+  public long acceptedMs(Hash deployment, long cutMs) {
+    return backdatedMs.getOrDefault(deployment, cutMs);
+  }
+
+  @Override
+  public long awaitedSinceMs(long signer) {
+    return books.queue().heldSinceMs(Deadlines.keyOf(signer));
   }
 
   @Override

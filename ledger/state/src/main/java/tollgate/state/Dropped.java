@@ -16,11 +16,19 @@ public record Dropped(int lane, Authorized entry, Reason reason) {
     INVALID,
     /** Its window has yet to open. It may come again. */
     EARLY,
-    /** The cut was full, or it must wait for the ledger and too many do. It may come again. */
+    /**
+     * Before rules 8: the cut was full, or it must wait for the ledger and too many do. It may come
+     * again. Later rules queue it.
+     */
     CROWDED_OUT,
-    /** It would be refused, and its payer lacks the deposit for its id. It may come again. */
+    /**
+     * It would be refused or queued, and its payer lacks the deposit for its id. It may come again.
+     */
     UNFUNDED,
-    /** Its window closed so long ago that it may have been judged and forgotten. */
+    /**
+     * Its window had closed: so long ago that it may have been judged and forgotten, or else the
+     * cut had no time to refuse it.
+     */
     STALE
   }
 }

@@ -37,11 +37,10 @@ final class DryRun {
             call,
             pricing.needOf(call),
             Wanted.allOf(call.intent().imports()),
-            0,
-            timeMs - CutStanding.IMPORT_WAIT_MS_MAX,
+            Candidate.Wait.none(timeMs - CutStanding.IMPORT_WAIT_MS_MAX),
             null);
     AssetDraws draws = new AssetDraws(books.services().assets(), List.of(impatient));
-    CutStanding standing = new CutStanding(books, pricing, draws, timeMs);
+    CutStanding standing = new CutStanding(books, pricing, draws, timeMs).ignoringQueue();
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import tollgate.codec.Bytes;
@@ -53,6 +54,15 @@ public interface Engine {
   /** Whether it keeps an id that {@link JudgedIds} does not. Rules 3 have no window so long. */
   default boolean keepsId(Hash id, Window window) {
     return false;
+  }
+
+  /** Rules 3 queue nothing. */
+  default boolean isQueueFullFor(Hash payer) {
+    return false;
+  }
+
+  default Map<Integer, Long> queuedBytes() {
+    return Map.of();
   }
 
   /** Rules 3 have no formulas. */

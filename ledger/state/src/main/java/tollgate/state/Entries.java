@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -38,6 +39,9 @@ final class Entries {
   /** A call that does not run pays nothing for the balances that were read for it. */
   private static final int BYTES_PER_GUESS = 96;
 
+  /** A sound entry that the cut has no room for. It may be a copy. */
+  record Surplus(Call call, Candidate.Origin origin) {}
+
   private final Books books;
   private final long wideFormulasFromMs;
   private final CheckedCut cut;
@@ -45,25 +49,32 @@ final class Entries {
   private final Intake intake;
   private final Lookahead lookahead = new Lookahead();
   private final List<Dropped> tooNew = new ArrayList<>();
+  private final List<Surplus> surplus = new ArrayList<>();
   private final List<CheckedCut.Entry> entries = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
 
   // By each entry's position in the cut. It has either a call and its need, or a reason.
   private final @Nullable Call[] calls;
   private final @Nullable Need[] needs;
+  private final @Nullable Call[] leftOut;
   private final @Nullable Candidate[] direct;
   private final Hash[] @Nullable [] purses;
   private final Wanted[] @Nullable [] published;
   private final int[] laneIndexes;
   private final Dropped.@Nullable Reason[] reasons;
 
-  Entries(Books books, CheckedCut cut, Pricing pricing) {
+  Entries(Books books, CheckedCut cut, Pricing pricing, int takenWeight) {
     this.books = books;
     this.wideFormulasFromMs = WideFormulas.fromMs(books);
     this.cut = withoutTooNew(cut);
     this.pricing = pricing;
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
-    this.intake = new Intake(this::program, pricing.imports(), lot, books.rules().cutSize());
+    this.intake =
+        new Intake(
+            this::program,
+            pricing.imports(),
+            lot,
+            books.rules().cutSize().deploymentsMax() - takenWeight);
     int lastIndex = -1;
     for (CheckedCut.Lane lane : this.cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
@@ -77,6 +88,7 @@ final class Entries {
     }
     this.calls = new Call[entries.size()];
     this.needs = new Need[entries.size()];
+    this.leftOut = new Call[entries.size()];
     this.direct = new Candidate[entries.size()];
     this.purses = new Hash[entries.size()][];
     this.published = new Wanted[entries.size()][];
@@ -122,10 +134,14 @@ final class Entries {
         (from, to) -> {
           lookahead.calls(entries, from, to);
           for (int at = from; at < to; at++) {
-            reasons[at] =
-                crowdedOut.get(at)
-                    ? Objects.requireNonNullElse(reasons[at], Dropped.Reason.CROWDED_OUT)
-                    : admit(at);
+            if (!crowdedOut.get(at)) {
+              reasons[at] = admit(at, this::takeIn);
+            } else if (reasons[at] == null) {
+              reasons[at] =
+                  books.has(FinalQueue.BINDS)
+                      ? admit(at, (call, i) -> leftOut[i] = call)
+                      : Dropped.Reason.CROWDED_OUT;
+            }
           }
         });
     findNeeds();
@@ -139,6 +155,8 @@ final class Entries {
         Candidate priced = direct[at];
         if (call != null) {
           candidates.add(priced != null ? priced : priced(call, at));
+        } else if (leftOut[at] instanceof Call left) {
+          surplus.add(new Surplus(left, originOf(at)));
         } else {
           dropped.add(
               new Dropped(
@@ -151,6 +169,11 @@ final class Entries {
       }
     }
     return lanes;
+  }
+
+  /** After {@link #candidates}. */
+  List<Surplus> surplus() {
+    return surplus;
   }
 
   /**
@@ -171,8 +194,12 @@ final class Entries {
   }
 
   private Candidate priced(Call call, int at) {
-    Candidate.Origin origin = new Candidate.Origin(laneIndexes[at], entries.get(at).authorized());
-    return pricing.candidate(call, needs[at], intake.importsAt(at), 0, cut.timeMs(), origin);
+    return pricing.candidate(
+        call, needs[at], intake.importsAt(at), Candidate.Wait.none(cut.timeMs()), originOf(at));
+  }
+
+  private Candidate.Origin originOf(int at) {
+    return new Candidate.Origin(laneIndexes[at], entries.get(at).authorized());
   }
 
   private static Hash[] pursesOf(Call call) {
@@ -249,7 +276,7 @@ final class Entries {
   }
 
   /** Makes the call of an entry, or says why not. Any thread may. */
-  private Dropped.@Nullable Reason admit(int at) {
+  private Dropped.@Nullable Reason admit(int at, ObjIntConsumer<Call> taker) {
     Authorized authorized = entries.get(at).authorized();
     Window window = authorized.deployment().window();
     Dropped.Reason untimely = whyUntimely(window);
@@ -259,8 +286,7 @@ final class Entries {
     VerifiedProgram program = program(authorized.deployment().programHash());
     if (program == null) {
       Hash id = authorized.id();
-      boolean isKnown =
-          books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
+      boolean isKnown = books.judged().contains(id, window.untilMs()) || books.isDelayed(id);
       return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
     }
     Verdict<Admitted> verdict = books.rules().admit(program).then(entries.get(at)::admittedWith);
@@ -271,12 +297,16 @@ final class Entries {
     if (WideFormulas.bar(call, window, wideFormulasFromMs)) {
       return Dropped.Reason.INVALID;
     }
+    taker.accept(call, at);
+    return null;
+  }
+
+  private void takeIn(Call call, int at) {
     calls[at] = call;
     purses[at] = pursesOf(call);
     published[at] = call.publishes() ? publishedBy(call) : null;
     // Its price rests on no state.
     direct[at] = call.isDirect() ? priced(call, at) : null;
-    return null;
   }
 
   private @Nullable VerifiedProgram program(Hash hash) {

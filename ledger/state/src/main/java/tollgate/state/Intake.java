@@ -25,7 +25,6 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
-import tollgate.machine.CutSize;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Intent;
 
@@ -87,8 +86,8 @@ final class Intake {
       Function<Hash, @Nullable VerifiedProgram> programs,
       Imports imports,
       @Nullable Hash lot,
-      CutSize size) {
-    this.weightMax = size.deploymentsMax();
+      int weightMax) {
+    this.weightMax = weightMax;
     this.lot = lot;
     this.programs = programs;
     this.imports = imports;
@@ -108,8 +107,8 @@ final class Intake {
   }
 
   /**
-   * The entries that must come again, by their position in the cut. If the lanes are given they
-   * share half of the room, since anyone can make payers.
+   * The entries that this cut has no room for, by their position in the cut. If the lanes are given
+   * they share half of the room, since anyone can make payers.
    */
   BitSet crowdedOut(
       List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {
@@ -215,7 +214,8 @@ final class Intake {
     Set<Hash> seen = new HashSet<>();
     long bytes = 0;
     for (Candidate candidate : order) {
-      if (candidate.origin() != null) {
+      // The delayed were read by an earlier cut.
+      if (candidate.cutsWaited() == 0) {
         VerifiedProgram program = candidate.call().program();
         bytes += candidate.call().argumentBytes();
         bytes += seen.add(program.hash()) ? program.bytes().length : 0;
@@ -264,7 +264,7 @@ final class Intake {
     return needed;
   }
 
-  private static int weigh(Intent intent, @Nullable VerifiedProgram own) {
+  static int weigh(Intent intent, @Nullable VerifiedProgram own) {
     int lookups = intent.purses().size();
     if (own != null) {
       Header header = own.program().header();
@@ -291,7 +291,7 @@ final class Intake {
     return programs.stream().distinct().mapToLong(Intake::weigh).sum();
   }
 
-  private static long weigh(ProgramSize program) {
+  static long weigh(ProgramSize program) {
     return program.bytes() / BYTES_PER_WEIGHT;
   }
 

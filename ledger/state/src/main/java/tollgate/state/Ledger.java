@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -231,6 +232,17 @@ public final class Ledger {
     return engine().wideFormulasFromMs();
   }
 
+  /** Whether a payer has so much waiting for a turn that doors should take no more from it. */
+  public boolean isQueueFullFor(Hash payer) {
+    return engine().isQueueFullFor(payer);
+  }
+
+  /** As in {@link QueueLoad#bytesByLane}. */
+  public Map<Integer, Long> queuedBytes() {
+    return engine().queuedBytes();
+  }
+
+  /** How many wait for a later cut, for any reason. */
   public int delayedCount() {
     return engine().delayedCount();
   }

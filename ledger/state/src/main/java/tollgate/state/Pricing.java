@@ -86,20 +86,16 @@ final class Pricing {
       Call call,
       @Nullable Need need,
       List<Wanted> wanted,
-      long cutsWaited,
-      long sinceMs,
+      Candidate.Wait waited,
       Candidate.@Nullable Origin origin) {
     DirectCall ready = need == null ? Candidate.directCall(call, call.id()) : null;
     Deposit deposit =
         ready != null
             ? directDeposit(ready)
             : plainDeposit(call, Objects.requireNonNull(need), wanted);
-    Window window = call.intent().window();
-    if (window.takesDepositAt(timeMs)) {
-      long tokens = tariff.tokensFor(KeptId.UNITS);
-      deposit =
-          deposit.keeping(
-              new KeptId(call.id(), window.judgedUntilMs(), call.parties().payer(), tokens));
+    KeptId kept = waited.isQueued() ? null : keptIdOf(call);
+    if (kept != null) {
+      deposit = deposit.keeping(kept);
     }
     List<Amount> demand = call.demand();
     if (deposit.tokens() > 0) {
@@ -110,8 +106,16 @@ final class Pricing {
       Stream<Amount> parts = call.instance().assetDemand().stream().map(AssetDraws::partOf);
       demand = Stream.concat(demand.stream(), parts).toList();
     }
-    return new Candidate(
-        call, need, ready, wanted, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
+    return new Candidate(call, need, ready, wanted, deposit, Demand.of(demand), waited, origin);
+  }
+
+  /** What it takes to remember the id of a call that is judged now, if that is not free. */
+  @Nullable KeptId keptIdOf(Call call) {
+    Window window = call.intent().window();
+    return window.takesDepositAt(timeMs)
+        ? new KeptId(
+            call.id(), window.judgedUntilMs(), call.payer(), tariff.tokensFor(KeptId.UNITS))
+        : null;
   }
 
   private Deposit plainDeposit(Call call, Need need, List<Wanted> all) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
 import tollgate.machine.Accepted;
@@ -61,12 +62,39 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
         call.bound(),
         0,
         candidate.surcharge(),
-        kept == null ? Charge.NONE : new Charge(0, kept.tokens(), 0, 0),
-        kept == null
-            ? Movements.NONE
-            : new Movements(List.of(new Amount(kept.payer(), kept.tokens())), List.of(), 0),
+        chargeFor(kept),
+        movementsFor(kept),
         effects,
         refusal);
+  }
+
+  /** See {@link Receipt#isQueued}. It moves what a refusal would. */
+  Receipt queued(Call call, @Nullable KeptId kept) {
+    Receipt receipt =
+        new Receipt(
+            call.id(),
+            Status.RUNNING,
+            height,
+            timeMs,
+            call.program().hash(),
+            0,
+            0,
+            kept == null ? Surcharge.NONE : new Surcharge(kept.tokens(), 0),
+            chargeFor(kept),
+            movementsFor(kept),
+            new Effects(List.of(), List.of(), List.of(), List.of(), List.of()),
+            null);
+    return kept == null ? receipt : Legs.addTo(receipt, List.of());
+  }
+
+  private static Charge chargeFor(@Nullable KeptId kept) {
+    return kept == null ? Charge.NONE : new Charge(0, kept.tokens(), 0, 0);
+  }
+
+  private static Movements movementsFor(@Nullable KeptId kept) {
+    return kept == null
+        ? Movements.NONE
+        : new Movements(List.of(new Amount(kept.payer(), kept.tokens())), List.of(), 0);
   }
 
   /** For the cut that accepted the call. */

@@ -132,7 +132,7 @@ class AssetsTest {
     Applied applied =
         exchange.cutOf(
             List.of(Stream.generate(() -> story.block(1, draws)).limit(most + 9).toList()));
-    assertThat(applied.receipts()).hasSizeBetween(most - 9, most);
+    assertThat(applied.receipts()).filteredOn(it -> !it.isQueued()).hasSizeBetween(most - 9, most);
   }
 
   @Test

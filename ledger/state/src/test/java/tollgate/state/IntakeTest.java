@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
@@ -33,8 +32,14 @@ class IntakeTest {
       new Services(Edition.NEWEST, Tariff.DEVELOPMENT, RecordSource.of(Map.of()));
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
 
+  /** {@link FinalQueueTest} has the same cuts under later rules. */
+  private static Exchange underRules7() {
+    return new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+  }
+
   @Test
   void onePayersFloodIsCutDownAndThoseBehindItAreNot() {
+    Exchange exchange = underRules7();
     List<CheckedCut.Entry> entries = new ArrayList<>();
     IntStream.range(0, 3_000).forEach(_ -> entries.add(exchange.transfer(1, 2, 1)));
     List<CheckedCut.Entry> others =
@@ -52,9 +57,6 @@ class IntakeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/final-cut-drops-deployments.md",
-      withExceptions = AssertionError.class)
   void everySoundDeploymentOfAFinalCutIsAnswered() {
     var entries = IntStream.range(0, 3_000).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     exchange.cutOf(List.of(entries));
@@ -64,6 +66,7 @@ class IntakeTest {
 
   @Test
   void aCutOfDearDeploymentsEndsEarlyAndTheRestRunWhenTheyComeAgain() {
+    Exchange exchange = underRules7();
     String dear = "new go in { go!(99) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
     List<CheckedCut.Entry> entries = new ArrayList<>();
     IntStream.range(0, 1_500).forEach(i -> entries.add(exchange.deploy(i % 2, dear)));
@@ -140,11 +143,19 @@ class IntakeTest {
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
     assertThat(
-            new Intake(_ -> null, new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+            new Intake(
+                    _ -> null,
+                    new Imports(machine, SERVICES, 0),
+                    null,
+                    CutSize.ONE_CORE.deploymentsMax())
                 .crowdedOut(entries, 1, null, Workers.NONE))
         .isEqualTo(new BitSet());
     assertThat(
-            new Intake(_ -> large, new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+            new Intake(
+                    _ -> large,
+                    new Imports(machine, SERVICES, 0),
+                    null,
+                    CutSize.ONE_CORE.deploymentsMax())
                 .crowdedOut(entries, 1, null, Workers.NONE)
                 .cardinality())
         .isGreaterThan(70);
@@ -162,7 +173,11 @@ class IntakeTest {
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     BitSet out =
-        new Intake(_ -> programs.next(), new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+        new Intake(
+                _ -> programs.next(),
+                new Imports(machine, SERVICES, 0),
+                null,
+                CutSize.ONE_CORE.deploymentsMax())
             .crowdedOut(entries, 1, null, Workers.NONE);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }

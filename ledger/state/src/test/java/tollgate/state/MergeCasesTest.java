@@ -100,18 +100,15 @@ class MergeCasesTest {
   }
 
   @Test
-  void bidsThatOvertakeTheirAuctionAndFindNoRoomToWaitMayComeAgain() {
+  void bidsThatOvertakeTheirAuctionAndFindNoRoomToWaitAreQueued() {
     CheckedCut.Entry auction = exchange.auction("lot", 10_000);
     List<CheckedCut.Entry> bids =
         IntStream.range(0, 900).mapToObj(i -> exchange.bid(1 + i % 3, "lot", auction, 1)).toList();
     Applied early = exchange.cutOf(List.of(bids));
-    assertThat(early.receipts()).isEmpty();
-    assertThat(early.dropped())
-        .extracting(Dropped::reason)
-        .containsOnly(Dropped.Reason.CROWDED_OUT);
+    assertThat(early.receipts()).isNotEmpty().allMatch(Receipt::isQueued);
+    assertThat(early.dropped()).isEmpty();
 
     exchange.cut(auction);
-    exchange.cutOf(List.of(bids));
     exchange.settle();
     assertThat(bids).extracting(exchange::fate).containsOnly("EXECUTED");
   }

@@ -165,7 +165,7 @@ class ServiceAbuseTest {
     entries.add(story.block(1, doubled(ours) + "return text" + ours));
     exchange.cut(); // The first cut of every 16 is the heavy calls' turn.
 
-    assertThat(exchange.cutOf(List.of(entries)).dropped()).isNotEmpty();
+    assertThat(exchange.cutOf(List.of(entries)).receipts()).anyMatch(Receipt::isQueued);
     assertThat(exchange.fate(entries.getLast())).isEqualTo("EXECUTED");
   }
 
@@ -208,7 +208,9 @@ class ServiceAbuseTest {
     List<Receipt> receipts = exchange.cutOf(List.of(entries)).receipts();
 
     assertThat(bytesOf(receipts)).isBetween(60_000, 330_000);
-    assertThat(receipts).allMatch(it -> it.charge().spent() > it.toBytes().length / 70);
+    assertThat(receipts)
+        .filteredOn(it -> !it.isQueued())
+        .allMatch(it -> it.charge().spent() > it.toBytes().length / 70);
   }
 
   @Test

@@ -272,10 +272,10 @@ class ServiceCallsTest {
     Applied applied = exchange.cutOf(List.of(entries));
 
     assertThat(entries.subList(100, 102)).map(exchange::fate).containsOnly("EXECUTED");
-    assertThat(applied.dropped()).map(Dropped::reason).containsOnly(Dropped.Reason.CROWDED_OUT);
+    long queued = applied.receipts().stream().filter(Receipt::isQueued).count();
+    assertThat(queued).isPositive();
     assertThat(applied.workTicks()).isBetween(7_000_000L, 9_000_000L);
-    assertThat(story.read(filler, new Query.Cell("last")))
-        .isEqualTo("" + 100 * (100 - applied.dropped().size()));
+    assertThat(story.read(filler, new Query.Cell("last"))).isEqualTo("" + 100 * (100 - queued));
   }
 
   @Test
@@ -333,7 +333,7 @@ class ServiceCallsTest {
     entries.add(story.block(2, "vault.put(1, \"a\", draw(wallet, 1))", vault));
     exchange.cutOf(List.of(entries));
 
-    assertThat(exchange.ledger.isJudged(lastPlain.authorized().id())).isFalse();
+    assertThat(exchange.ledger.isDelayed(lastPlain.authorized().id())).isTrue();
     assertThat(exchange.fate(entries.getLast())).isEqualTo("EXECUTED");
     assertThat(exchange.cut(entries.getLast()).dropped())
         .map(Dropped::reason)

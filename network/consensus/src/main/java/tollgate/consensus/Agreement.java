@@ -66,7 +66,7 @@ final class Agreement {
             context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
     deferred = new DeferredCheckpoint(context, application::awaitsCheckpoint);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
-    voter = new Voter(context, order, voteLog, ownVotes, safetyWatch.record());
+    voter = new Voter(context, order, voteLog, ownVotes, safetyWatch.record(), lanes.unrun());
     this.placement = placement;
     pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.Map;
 import java.util.Optional;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Votes;
@@ -58,6 +59,24 @@ public interface Application {
    */
   default boolean shuns(Block block) {
     return false;
+  }
+
+  /**
+   * Whether a final cut with this block may be the epoch's last. The answer may turn to no once the
+   * block has been checked.
+   */
+  default boolean mayEndEpoch(Block block) {
+    return false;
+  }
+
+  /** Whether the epoch's last cut has been run. */
+  default boolean hasEpochEnded() {
+    return false;
+  }
+
+  /** What waits in the ledger for a later cut, at the last height that has been run, by lane. */
+  default Map<Integer, Long> queuedBytes() {
+    return Map.of();
   }
 
   /** Whether there is room just now for what more cuts would leave on the disk. */

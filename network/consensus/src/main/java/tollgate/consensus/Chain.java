@@ -58,6 +58,13 @@ final class Chain {
     return decidedByView.size();
   }
 
+  /** The undelivered decided cuts at or above a height, newest first. */
+  List<Cut> decidedFrom(long height) {
+    return decidedByView.descendingMap().values().stream()
+        .takeWhile(cut -> cut.height() >= height)
+        .toList();
+  }
+
   /** Whether we know every cut up to the newest finalization. */
   boolean isLinkedUp() {
     return tip.cut().view() >= certificates.finalView();

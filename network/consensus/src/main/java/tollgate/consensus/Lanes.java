@@ -24,9 +24,13 @@ final class Lanes {
   private final Gaps gaps;
   private final Bundler bundler;
   private final OwnLane ownLane;
+  private final Unrun unrun;
   private final Picker picker;
   private final Fitness fitness;
   private long sweptMicros = Peers.LONG_AGO;
+
+  /** When what has yet to run last gave a leader cause to leave our blocks out. */
+  private long excusedMicros = Peers.LONG_AGO;
 
   Lanes(Context context, Application application, Order order, Delivery delivery) {
     this.context = context;
@@ -37,7 +41,8 @@ final class Lanes {
     gaps = new Gaps(context, order.chain(), order.blocks(), delivery, bypass);
     bundler = new Bundler(context, this::roster, order.certificates()::currentView, bypass);
     ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
-    picker = new Picker(context, application, order, delivery);
+    unrun = new Unrun(context, application, order);
+    picker = new Picker(context, application, order, delivery, unrun);
     fitness = new Fitness(context, order, application);
   }
 
@@ -55,6 +60,10 @@ final class Lanes {
 
   Gaps gaps() {
     return gaps;
+  }
+
+  Unrun unrun() {
+    return unrun;
   }
 
   Picker picker() {
@@ -83,7 +92,8 @@ final class Lanes {
       return 0;
     }
     // Votes to skip are not rationed, and in a true overload a lost term costs most.
-    return picker.mayLackRoom() ? ownLane.payloadOverdueMicros() / 2 : ownLane.waitedMicros();
+    return unexcused(
+        picker.mayLackRoom() ? ownLane.payloadOverdueMicros() / 2 : ownLane.waitedMicros());
   }
 
   /**
@@ -94,7 +104,12 @@ final class Lanes {
     if (!fitness.hasKeptUp() || isHeldBack()) {
       return 0;
     }
-    return picker.mayLackRoom() ? ownLane.payloadOverdueMicros() : ownLane.payloadWaitedMicros();
+    return unexcused(
+        picker.mayLackRoom() ? ownLane.payloadOverdueMicros() : ownLane.payloadWaitedMicros());
+  }
+
+  private long unexcused(long waitedMicros) {
+    return Math.min(waitedMicros, context.microsSince(excusedMicros));
   }
 
   private boolean isHeldBack() {
@@ -152,13 +167,17 @@ final class Lanes {
   void onFinal(FinalCut cut) {
     rosters.onFinal(cut.cut());
     picker.onFinal(cut.cut());
+    unrun.onFinal(cut);
     ownLane.onFinal(cut);
   }
 
   void onTick() {
     context.pace().onLoad(application.busyShare());
+    boolean awaitsQueue = ownLane.oldestBytes() > 0 && unrun.mayHoldBack(ownLane.oldestBytes());
+    excusedMicros = awaitsQueue ? context.nowMicros() : excusedMicros;
     boolean awaitsTurn = picker.mayLackRoom() && ownLane.payloadOverdueMicros() < LOST_MICROS;
-    ownLane.onTick(isHeldBack() || awaitsTurn, fitness.isFit() && fitness.isInTouch());
+    ownLane.onTick(
+        isHeldBack() || awaitsTurn || awaitsQueue, fitness.isFit() && fitness.isInTouch());
     gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();

@@ -134,6 +134,11 @@ final class OwnLane {
     return pending.isEmpty() ? 0 : context.microsSince(pending.firstEntry().getValue().madeMicros);
   }
 
+  /** The size of that block, or 0. */
+  long oldestBytes() {
+    return pending.isEmpty() ? 0 : pending.firstEntry().getValue().block.sizeBytes();
+  }
+
   /** How long our oldest payload has, in whichever blocks. */
   long payloadWaitedMicros() {
     return microsSinceOldest(wait -> wait.startMicros);

@@ -46,6 +46,7 @@ final class Picker {
   private final Application application;
   private final Order order;
   private final Delivery delivery;
+  private final Unrun unrun;
   private final long[] fetchedMicros;
   private final Map<Integer, BitSet> askersByLane = new HashMap<>();
   private final long[] servedUntilBytes;
@@ -53,7 +54,8 @@ final class Picker {
   private int fullCutBits;
   private long askersSinceMicros = Peers.LONG_AGO;
 
-  Picker(Context context, Application application, Order order, Delivery delivery) {
+  Picker(Context context, Application application, Order order, Delivery delivery, Unrun unrun) {
+    this.unrun = unrun;
     this.context = context;
     this.application = application;
     this.order = order;
@@ -93,10 +95,10 @@ final class Picker {
         turns.add(nextTurn(ready.iterator()));
       }
     }
-    return fill(roomBytes, turns);
+    return fill(roomBytes, turns, unrun.toPropose(openPath));
   }
 
-  private List<Block> fill(long roomBytes, Queue<Turn> turns) {
+  private List<Block> fill(long roomBytes, Queue<Turn> turns, Allowance allowance) {
     List<Block> picked = new ArrayList<>();
     long pickedBytes = 0;
     boolean isAnyLeftOut = false;
@@ -110,6 +112,9 @@ final class Picker {
               && (picked.isEmpty() || sizeBytes > Cut.FULL_BYTES / 2);
       if (pickedBytes + sizeBytes > (mayRunOver ? Cut.BYTES_MAX : roomBytes)) {
         isAnyLeftOut = true;
+        continue;
+      }
+      if (!allowance.take(turn.block.lane(), turn.block.id().sizeBytes())) {
         continue;
       }
       pickedBytes += sizeBytes;

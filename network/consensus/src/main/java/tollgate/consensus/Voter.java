@@ -18,11 +18,19 @@ final class Voter {
   private final VoteLog voteLog;
   private final OwnVotes ownVotes;
   private final VoteRecord record;
+  private final Unrun unrun;
   private final NavigableMap<Long, Hash> notarizeVotes = new TreeMap<>();
   private final NavigableSet<Long> skipVotes = new TreeSet<>();
   private long lastFinalizeVote;
 
-  Voter(Context context, Order order, VoteLog voteLog, OwnVotes ownVotes, VoteRecord record) {
+  Voter(
+      Context context,
+      Order order,
+      VoteLog voteLog,
+      OwnVotes ownVotes,
+      VoteRecord record,
+      Unrun unrun) {
+    this.unrun = unrun;
     this.record = record;
     this.context = context;
     this.order = order;
@@ -136,7 +144,7 @@ final class Voter {
         .blocks()
         .getAll(cut.blocks())
         .filter(blocks -> blocks.stream().noneMatch(order.blocks()::isShunned))
-        .filter(_ -> hasRisingSequences(cut));
+        .filter(_ -> hasRisingSequences(cut) && unrun.allows(cut, parent));
   }
 
   private boolean hasRisingSequences(Cut cut) {

@@ -14,7 +14,8 @@
  *
  * <ol>
  *   <li><b>Notarize.</b> Vote for the first cut that a view's leader signs, once its blocks are on
- *       our disk, if its parent is notarized and skip certificates cover the views in between.
+ *       our disk, if its parent is notarized and skip certificates cover the views in between. Its
+ *       blocks must also be sure to run: see {@link tollgate.consensus.Unrun}.
  *   <li><b>Finalize.</b> When the view before the current one is notarized, vote to finalize it,
  *       unless a skip vote of ours covers it. A finalized cut is final with all its ancestors.
  *   <li><b>Skip.</b> When the leader fails, vote to skip the current view.

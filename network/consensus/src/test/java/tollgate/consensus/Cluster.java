@@ -73,6 +73,8 @@ final class Cluster {
 
   boolean seemAllLinked;
   int capacity = 1;
+  Map<Integer, Long> queuedBytes = Map.of();
+  Predicate<Block> endsEpoch = _ -> false;
 
   final Committee committee;
   private final Tuning tuning;
@@ -249,6 +251,10 @@ final class Cluster {
     boolean isCopy;
     long markedView;
     double seemingBusyShare;
+    boolean hasEnded;
+
+    /** A liar, who proposes and votes as if all had run and the epoch went on. */
+    boolean isReckless;
 
     Member(int index) {
       this.index = index;
@@ -379,6 +385,21 @@ final class Cluster {
     public void onBlockDropped(Block block) {}
 
     @Override
+    public Map<Integer, Long> queuedBytes() {
+      return isReckless ? Map.of() : queuedBytes;
+    }
+
+    @Override
+    public boolean mayEndEpoch(Block block) {
+      return !isReckless && endsEpoch.test(block);
+    }
+
+    @Override
+    public boolean hasEpochEnded() {
+      return !isReckless && hasEnded;
+    }
+
+    @Override
     public void onFinal(FinalCut cut) {
       long height = cut.cut().height();
       assertThat(height).isEqualTo(executedHeight + toRun.size() + 1);
@@ -399,6 +420,10 @@ final class Cluster {
       }
       long height = cut.cut().height();
       executedHeight = height;
+      assertThat(hasEnded && !cut.blocks().isEmpty())
+          .as("a final block after the last cut")
+          .isFalse();
+      hasEnded |= cut.blocks().stream().anyMatch(endsEpoch);
       costs.charge(Costs.RUN_CUT_MICROS);
       for (Block block : cut.blocks()) {
         costs.charge(Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());

@@ -3,6 +3,7 @@ package tollgate.validator;
 import static java.lang.System.Logger.Level.ERROR;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -741,6 +742,21 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean shuns(Block block) {
       return epoch.succession.isRival(block.payload());
+    }
+
+    @Override
+    public boolean mayEndEpoch(Block block) {
+      return checks.mayBeChange(block);
+    }
+
+    @Override
+    public boolean hasEpochEnded() {
+      return executor.hasEnded() || epoch.succession.handover().isPresent();
+    }
+
+    @Override
+    public Map<Integer, Long> queuedBytes() {
+      return executor.queuedBytes();
     }
 
     @Override

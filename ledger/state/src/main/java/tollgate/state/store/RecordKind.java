@@ -9,5 +9,7 @@ public enum RecordKind {
   PROGRAM,
   PROGRAM_USE,
   SERVICES,
-  SWITCH
+  SWITCH,
+  QUEUED,
+  QUEUED_PROGRAM
 }

@@ -57,6 +57,10 @@ final class Bookkeeper {
     Map<Hash, Receipt> ran = HashMap.newHashMap(cut.applied().receipts().size());
     Set<Hash> overdrawn = new HashSet<>();
     for (Receipt receipt : cut.applied().receipts()) {
+      if (receipt.isQueued()) {
+        continue;
+      }
+      gate.onDequeued(receipt.id(), cut.height());
       if (receipt.refusal() == null) {
         ran.putIfAbsent(receipt.id(), receipt);
       } else if (Drawable.foresees(receipt.refusal())) {
@@ -71,7 +75,10 @@ final class Bookkeeper {
     for (CheckedBlock block : cut.blocks()) {
       for (Entry entry : block.entries()) {
         Hash id = entry.id();
-        Optional<Claim> flown = gate.onExecuted(id, cut.height(), cut.times().finalMicros());
+        Optional<Claim> flown =
+            cut.applied().queue().putOff().contains(id)
+                ? gate.onQueued(id)
+                : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
         if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
           Claim claim = flown.isPresent() ? flown.get() : claimOf(entry);
           Receipt run = ran.remove(id);

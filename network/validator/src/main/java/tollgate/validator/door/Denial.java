@@ -23,6 +23,10 @@ enum Denial {
       Count.DENIED_CROWDED,
       Reason.BUSY,
       "the name that it calls is not published yet, and too many calls wait for theirs"),
+  PAYER_QUEUED(
+      Count.DENIED_BACKLOG,
+      Reason.BUSY,
+      "many deployments of its payer are final and wait for their turn; try again shortly"),
   DISK(
       Count.DENIED_DISK,
       Reason.BUSY,

@@ -122,6 +122,7 @@ public final class Door {
               || why.equals(Denial.RETRY.answer)
               || why.equals(Denial.UNHEARD.answer)
               || why.equals(Denial.CROWDED.answer)
+              || why.equals(Denial.PAYER_QUEUED.answer)
               || why.equals(Denial.DISK.answer)
               || why.equals(Denial.IDS.answer);
     };
@@ -320,6 +321,7 @@ public final class Door {
         metrics.count(Count.NOT_ADMITTED);
         metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
         metrics.count(Denial.IDS.count, why.equals(Denial.IDS.answer) ? 1 : 0);
+        metrics.count(Denial.PAYER_QUEUED.count, why.equals(Denial.PAYER_QUEUED.answer) ? 1 : 0);
         boolean isUnfunded = why.reason() == Unavailable.Reason.SHORT_OF_FUNDS;
         metrics.count(Count.DENIED_UNFUNDED, isUnfunded ? 1 : 0);
         if (isUnfunded || why.reason() == Unavailable.Reason.LATER_RULES) {

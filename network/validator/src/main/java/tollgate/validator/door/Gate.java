@@ -49,6 +49,7 @@ final class Gate {
   private final SpareRoom spare;
   private final Pauses pauses;
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
+  private final SequencedMap<Hash, Flight> queued = new LinkedHashMap<>();
   private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
   private final RecentRows retries = new RecentRows(SHED_IDS_MIN, 0);
 
@@ -199,7 +200,7 @@ final class Gate {
     Flight earlier = unexecuted.get(claim.id());
     if (earlier != null) {
       onCopy(earlier, lane);
-    } else if (executed.find(claim.id()) == RecentRows.ABSENT) {
+    } else if (executed.find(claim.id()) == RecentRows.ABSENT && !queued.containsKey(claim.id())) {
       int rank = shares.rankOf(claim);
       unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now(), new BitSet(0)));
       shares.countPending(claim, 1);
@@ -224,6 +225,25 @@ final class Gate {
     }
     uncertified.add(new Landed(flight.get(), height));
     return Optional.of(flight.get().claim());
+  }
+
+  /**
+   * The same for one that the cut had no time for. It keeps its room until {@link #onDequeued}, so
+   * the ledger's queue counts as backlog.
+   */
+  Optional<Claim> onQueued(Hash id) {
+    executed.open(id);
+    Optional<Flight> flight = take(id);
+    flight.ifPresent(it -> queued.put(id, it));
+    return flight.map(Flight::claim);
+  }
+
+  /** A cut has begun or refused a deployment, which may have been queued. */
+  void onDequeued(Hash id, long height) {
+    Flight flight = queued.isEmpty() ? null : queued.remove(id);
+    if (flight != null) {
+      uncertified.add(new Landed(flight, height));
+    }
   }
 
   /** A cut that became final then has run. Only the first word of each counts. */
@@ -268,6 +288,8 @@ final class Gate {
     }
     uncertified.forEach(landed -> release(landed.flight()));
     uncertified.clear();
+    queued.values().forEach(this::release);
+    queued.clear();
   }
 
   /** A copy takes no room from anyone who is within their share. */
@@ -290,6 +312,10 @@ final class Gate {
   }
 
   private void forgetLost() {
+    while (!queued.isEmpty()
+        && now() - queued.firstEntry().getValue().sinceMicros() > LOST_MICROS) {
+      release(queued.pollFirstEntry().getValue());
+    }
     while (!unexecuted.isEmpty()
         && now() - unexecuted.firstEntry().getValue().sinceMicros() > LOST_MICROS) {
       forgetOldest();

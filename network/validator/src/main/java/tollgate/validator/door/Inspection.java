@@ -77,6 +77,9 @@ sealed interface Inspection {
     if (ledger.remembersTooMany()) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.IDS.answer));
     }
+    if (ledger.isQueueFullFor(submission.payer())) {
+      return new Answered(submission, new Admission.NotAdmitted(Denial.PAYER_QUEUED.answer));
+    }
     if (mustWaitInACrowd(ledger, deployment)) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.CROWDED.answer));
     }
@@ -150,7 +153,7 @@ sealed interface Inspection {
     return fresh.drawn().flatMap(it -> it.lackOf(call.call())).map(why -> refused(submission, why));
   }
 
-  /** Shipping it would cost every validator, only for the merge to drop it. */
+  /** Shipping it would cost every validator, only for it to wait. */
   private static boolean mustWaitInACrowd(Ledger ledger, Deployment deployment) {
     return !deployment.intent().imports().isEmpty()
         && ledger.delayedCount() >= Merge.DELAYED_MAX / 4

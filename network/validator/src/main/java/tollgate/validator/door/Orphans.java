@@ -24,7 +24,8 @@ import tollgate.validator.execution.Executor;
 
 /**
  * Keeps what final cuts crowded out of other lanes, and sends it to our own door if no lane brings
- * it again. So it outlives the validator that proposed it.
+ * it again. So it outlives the validator that proposed it. From rules 8 on the ledger queues those,
+ * and only entries that came without their program are left to this.
  */
 final class Orphans {
   /** Any lane may use half of this. The other half is shared out, so that no liar takes all. */

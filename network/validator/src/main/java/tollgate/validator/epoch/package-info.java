@@ -5,7 +5,8 @@
  *   <li>A quorum of operators sign a {@link tollgate.protocol.CommitteeChange}, and any validator
  *       puts it in a block.
  *   <li>The first final cut that holds a valid one is the epoch's last. It runs as usual, but its
- *       checkpoint names the next committee. Later cuts of this epoch are never run.
+ *       checkpoint names the next committee. Later cuts of this epoch are never run, and hold no
+ *       blocks: see {@code tollgate.consensus.Unrun}.
  *   <li>That checkpoint with its certificate is a {@link tollgate.protocol.Handover}. Each
  *       validator at once starts the next committee's consensus from that checkpoint, with an empty
  *       vote log. Its ledger, history, links, clients and pending deployments stay.
@@ -25,8 +26,8 @@
  *       each height has one committee. A checkpoint's votes are held to the committee of its
  *       height.
  *   <li><b>No receipt is lost.</b> Every receipt needs an honest signer, so none lies above the
- *       last checkpoint. The next epoch starts from that state, with its judged ids: a deployment
- *       from a cut that never ran can be sent again, and one that ran cannot run twice.
+ *       last checkpoint. The next epoch starts from that state, with its queue and its judged ids:
+ *       a deployment that waits still runs, and one that ran cannot run twice.
  *   <li><b>No vote crosses.</b> All that validators sign names the epoch. Users sign the founding
  *       epoch for ever, so what they have signed stays valid.
  *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk

@@ -115,6 +115,15 @@ public final class BlockChecks {
     }
   }
 
+  /** Whether it has the form of a change of committee, and has not been found false. */
+  public boolean mayBeChange(Block block) {
+    if (!ApprovedChange.isPayload(block.payload())) {
+      return false;
+    }
+    Check check = notYetFinal.get(block);
+    return check == null || check.result == null || check.result.change() != null;
+  }
+
   public void onDropped(Block block) {
     early.remove(notYetFinal.remove(block));
   }

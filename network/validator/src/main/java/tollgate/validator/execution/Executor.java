@@ -55,6 +55,7 @@ public final class Executor {
   private long executedHeight;
   private long executedTimeMs;
   private int executedRules;
+  private Map<Integer, Long> queuedBytes = Map.of();
 
   /** The height of a cut with the worker that may end the epoch, or 0. None may follow it yet. */
   private long closingHeight;
@@ -88,6 +89,7 @@ public final class Executor {
   public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
     run = new Run(new GuardedLedger(ledger, this::reportLater), pinner);
     executedRules = ledger.checkpoint().rules();
+    queuedBytes = ledger.queuedBytes();
     checks.useProgramsOf(ledger());
     runChecked();
   }
@@ -140,7 +142,12 @@ public final class Executor {
     return executedRules;
   }
 
-  /** Whether the epoch's last cut has run. Later ones are thrown away. */
+  /** What the last cut left waiting in the ledger, by lane. */
+  public Map<Integer, Long> queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Whether the epoch's last cut has run. Later ones are empty, and are thrown away. */
   public boolean hasEnded() {
     return hasEnded;
   }
@@ -257,6 +264,7 @@ public final class Executor {
     executedHeight = executed.height();
     executedTimeMs = executed.checkpoint().timeMs();
     executedRules = executed.checkpoint().rules();
+    queuedBytes = executed.applied().queue().bytesByLane();
     if (executed.ending() != null) {
       hasEnded = true;
       abandonWaiting();

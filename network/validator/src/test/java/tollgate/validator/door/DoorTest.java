@@ -14,7 +14,13 @@ class DoorTest {
         .allMatch(Door::isShut);
     assertThat(Stream.of(Denial.values()).filter(denial -> Door.isShut(denial.answer)))
         .containsExactly(
-            Denial.BACKLOG, Denial.RETRY, Denial.UNHEARD, Denial.CROWDED, Denial.DISK, Denial.IDS);
+            Denial.BACKLOG,
+            Denial.RETRY,
+            Denial.UNHEARD,
+            Denial.CROWDED,
+            Denial.PAYER_QUEUED,
+            Denial.DISK,
+            Denial.IDS);
     assertThat(Door.isShut(Door.UNDECIDED)).isFalse();
   }
 }

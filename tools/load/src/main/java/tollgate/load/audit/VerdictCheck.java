@@ -29,6 +29,13 @@ final class VerdictCheck implements Check {
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
       Hash id = receipt.id();
+      if (receipt.isQueued()) {
+        if (running.contains(id) || ended.has(id)) {
+          findings.broke(
+              Promise.JUDGED_ONCE, subject.describe(id) + " is queued again at " + cut.height());
+        }
+        continue;
+      }
       boolean isJudgement = charges(receipt) || receipt.refusal() != null;
       boolean isRun = receipt.status() != Receipt.Status.FOLLOW_UP;
       if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.has(id))) {

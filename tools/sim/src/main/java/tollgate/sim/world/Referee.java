@@ -33,6 +33,8 @@ public final class Referee {
 
   private final List<Voter> voters = new ArrayList<>();
   private final Map<Long, Hash> checkpoints = new HashMap<>();
+  private final Map<Hash, Long> heightsOfCutsWithBlocks = new HashMap<>();
+  private long lastHeightWithBlocks;
   private byte[] lastFrame = {};
   private boolean isForkExpected;
 
@@ -40,6 +42,11 @@ public final class Referee {
     for (int member = 0; member < size; member++) {
       voters.add(new Voter());
     }
+  }
+
+  /** Among the cuts that anyone has voted to finalize. */
+  public long lastHeightWithBlocks() {
+    return lastHeightWithBlocks;
   }
 
   void expectFork() {
@@ -102,6 +109,8 @@ public final class Referee {
     lastFrame = frame;
     switch (Message.fromFrame(frame)) {
       case Message.Vote vote -> onVotes(sender, isTampered, vote.votes());
+      case Message.Proposal proposal when !proposal.cut().blocks().isEmpty() ->
+          heightsOfCutsWithBlocks.put(proposal.cut().hash(), proposal.cut().height());
       case Message.Appeal appeal ->
           appeal.votes().forEach(votes -> onVotes(sender, isTampered, votes));
       default -> {}
@@ -133,6 +142,10 @@ public final class Referee {
     if (view <= voter.highestForgottenView) {
       throw new BrokenPromise(
           "validator " + member + " voted in view " + view + ", which its lost disk had reached");
+    }
+    if (ballot.kind() == Ballot.Kind.FINALIZE) {
+      lastHeightWithBlocks =
+          Math.max(lastHeightWithBlocks, heightsOfCutsWithBlocks.getOrDefault(ballot.digest(), 0L));
     }
     voter.lastVote = ballot;
     voter.highestView = Math.max(voter.highestView, view);

@@ -3,8 +3,6 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -12,10 +10,10 @@ import tollgate.merge.Merge;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
-import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
@@ -44,9 +42,10 @@ class CrowdedOutTest {
   }
 
   @Test
-  void itIsProposedAgainAndRunsOnceThePublisherHas() {
+  void itIsQueuedAndRunsOnceThePublisherHas() {
     Deployment call = submitCall();
-    rig.await("the call is dropped", () -> proposedAgain() == 1);
+    rig.world.runFor(20 * SECOND);
+    assertThat(proposedAgain()).isZero();
     rig.deploy(1, bell);
     Receipt receipt = rig.receipt(0, call.id()).receipt();
     assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);
@@ -54,23 +53,14 @@ class CrowdedOutTest {
   }
 
   @Test
-  void theLaneGivesUpAfterTwoMoreTriesAndTheClientMaySendItAgain() {
+  void itIsRefusedLikeTheOthersIfThePublisherNeverComes() {
     Deployment call = submitCall();
-    rig.world.runFor(20 * SECOND);
-    assertThat(proposedAgain()).isEqualTo(2);
-    rig.deploy(1, bell);
-    assertThat(rig.submit(0, call)).isEqualTo(new Admission.Admitted(call.id(), true));
-    assertThat(rig.receipt(0, call.id()).receipt().status()).isEqualTo(Receipt.Status.EXECUTED);
-  }
 
-  @Test
-  void itsSenderIsToldWhenTheLaneGivesUp() {
-    Import ring = new Import(Deployments.address(2), "ring", bell.id());
-    Deployment call = rig.deployments.call(ringing, 1, ring, rig.window(60_000));
-    List<Unavailable> told = new ArrayList<>();
-    rig.at(0).submit(0, call.toBytes(), _ -> {}, told::add);
-    rig.world.runFor(20 * SECOND);
-    assertThat(told).map(Unavailable::code).containsExactly("busy");
+    rig.world.runFor(32 * SECOND);
+
+    assertThat(rig.receipt(0, call.id()).receipt().refusal())
+        .isInstanceOf(Refusal.ImportMissing.class);
+    assertThat(proposedAgain()).isZero();
   }
 
   @Test

@@ -187,6 +187,10 @@ final class EpochRig {
     }
   }
 
+  Referee refereeOf(int epoch) {
+    return refereesByTag.get((byte) (2 * epoch));
+  }
+
   List<Machine> members() {
     return machines.stream().filter(it -> it.sitsIn(committee())).toList();
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Bytes;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
 import tollgate.prover.Prover;
 import tollgate.validator.metrics.Count;
 
@@ -36,7 +37,9 @@ class OrphansTest {
       rig.at(0).submit(0, (isTableFull ? next : next.withoutProgram()).toBytes(), _ -> {});
       rig.at(size - 1).receipts().await(next.id(), receipts::add);
     }
-    rig.await("a cut drops some", () -> rig.count(0, Count.PROPOSED_AGAIN) > 0);
+    List<Receipt> seen = new ArrayList<>();
+    rig.at(0).subscribe(cut -> seen.addAll(cut.record().receipts()));
+    rig.await("a cut queues some", () -> seen.stream().anyMatch(Receipt::isQueued));
     IntStream.range(0, killed).forEach(rig::kill);
     rig.world.runFor(25 * SECOND);
 

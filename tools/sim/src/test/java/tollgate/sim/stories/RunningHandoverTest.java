@@ -58,6 +58,21 @@ final class RunningHandoverTest {
     assertThat(rig.longestSilenceMicros).isLessThan(SECOND);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void underLoadTheLastCutIsTheLastWithBlocks(long seed) {
+    EpochRig rig = new EpochRig(seed, 4, 4, Rig.SETTINGS, /* hasRegions= */ true);
+    rig.payMicros = 2_000;
+    rig.world.runFor(SECOND);
+
+    proposeAsDifference(rig, REVERSED);
+    rig.awaitEpoch(1);
+    rig.audit();
+
+    assertThat(rig.refereeOf(0).lastHeightWithBlocks())
+        .isEqualTo(rig.handovers.getFirst().last().height());
+  }
+
   @Test
   void differencesBuildOnOneAnother() {
     EpochRig rig = new EpochRig(2, 4);

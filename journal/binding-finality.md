@@ -1,0 +1,23 @@
+# Binding finality
+
+**Problem.** Under rules 7 [a full cut dropped deployments](bugs/final-cut-drops-deployments.md) of final blocks, and only validators' memory brought them back. In a burst, 398 of 641 such calls expired. After one validator of four restarted, 716 of 5,000 never ran. Final cuts after an epoch's last never ran either.
+
+**Options.** Only the last was built. The others were judged by reading.
+
+| Option | Verdict |
+|---|---|
+| Blocks declare their work, and voters add it up | Bounds are loose, so ordinary deployments would lose rate. Work that a call wakes is in no bound |
+| A cursor into the final blocks | Blocks join the state, and one payer's heavy calls stand before everyone's |
+| A queue in the ledger, which holds lanes back | Cuts are still filled by measured work. Snapshots and handovers carry it like any record |
+
+**Choices.**
+
+- The first receipt is a `running` one that no later receipt links to. Clients of 0.7.0 can read it, and so do not call the deployment expired. A link would have been wrong: their Java library takes a run's debits from its first receipt alone.
+- The ledger cannot refuse what is final, so voters bound the queue, by bytes. `Allowance` has the argument. They count blocks only above the certified height, or a slow voter would stop voting. That doubles the bound.
+- No one votes for a block after a cut that may end the epoch. `Unrun` has the argument. Running the later cuts would not do, since validators need one last cut to agree on.
+- Doors count what is queued as backlog until it runs, for up to 10 s.
+- Deadlines are held contract by contract. One held clock for all would let any payer with a timer stop everyone's calls. `now()` is not set back for a queued call, since a service could then see time go backwards.
+
+**Cost.** A queued deployment has one more receipt and one record. The effect on rate has not been measured.
+
+**Left.** `Orphans` and the lane's second tries stay while rules 7 run, and for entries that came without their program. [The promises](../docs/promises.md#final-blocks) say which deadlines do not wait.

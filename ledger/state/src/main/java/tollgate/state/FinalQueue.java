@@ -1,0 +1,232 @@
+package tollgate.state;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.edition.Gate;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Parties;
+import tollgate.state.store.RecordKind;
+import tollgate.state.store.Store;
+
+/**
+ * The deployments of final cuts that no cut has had time or room for. Each is one record, is marked
+ * as judged, and has a first receipt, so its window no longer matters.
+ *
+ * <p>The ledger takes all that it is given. What bounds the queue is that voters refuse the blocks
+ * of a lane with too much in it: see {@code tollgate.consensus.Allowance}.
+ */
+final class FinalQueue {
+  static final Gate BINDS = Gate.since(8);
+
+  /** Doors take no more from a payer who has this much waiting. */
+  private static final int PAYER_COUNT_MAX = 256;
+
+  private static final long PAYER_BYTES_MAX = 512 << 10;
+
+  /** What each counts for beside its intent. Its signature took as much of its block. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private static final Comparator<Place> BY_ARRIVAL =
+      Comparator.<Place>comparingLong(it -> it.arrival().height())
+          .thenComparingInt(it -> it.arrival().number());
+  private static final Comparator<Place> IN_TURN =
+      Comparator.comparingLong(Place::round).thenComparing(BY_ARRIVAL);
+
+  /** The lane and the cut that brought a deployment, and how many that cut had queued before it. */
+  record Arrival(int lane, long height, long timeMs, int number) {}
+
+  /**
+   * All that is in memory of one that waits. A payer has one place in each of a lane's rounds.
+   *
+   * @param holds the keys of its {@link Deadlines}. It loses them for good once it is blocked,
+   *     since anyone can be that for nothing
+   */
+  record Place(
+      Hash id,
+      Hash payer,
+      Hash program,
+      Arrival arrival,
+      long round,
+      int bytes,
+      List<Hash> holds) {}
+
+  private record Sender(int lane, Hash payer) {}
+
+  private record Tally(int count, long bytes) {}
+
+  private final Store store;
+  private final QueuedPrograms programs;
+  private final Map<Hash, Place> byId = new HashMap<>();
+  private final NavigableMap<Integer, NavigableSet<Place>> byLane = new TreeMap<>();
+  private final Map<Sender, NavigableSet<Place>> bySender = new HashMap<>();
+  private final Map<Hash, NavigableSet<Place>> byHold = new HashMap<>();
+  private final Map<Hash, Tally> ofPayer = new HashMap<>();
+  private final Map<Integer, Tally> ofLane = new HashMap<>();
+
+  FinalQueue(Store store, ProgramTable table) {
+    this.store = store;
+    this.programs = new QueuedPrograms(store, table);
+    store.forEach(RecordKind.QUEUED, this::restore);
+  }
+
+  boolean contains(Hash id) {
+    return !byId.isEmpty() && byId.containsKey(id);
+  }
+
+  int size() {
+    return byId.size();
+  }
+
+  /** When the oldest came of those that hold a key, or never. */
+  long heldSinceMs(Hash key) {
+    NavigableSet<Place> holders = byHold.get(key);
+    return holders == null ? Long.MAX_VALUE : holders.first().arrival().timeMs();
+  }
+
+  boolean isFullFor(Hash payer) {
+    Tally tally = ofPayer.get(payer);
+    return tally != null && (tally.count() >= PAYER_COUNT_MAX || tally.bytes() >= PAYER_BYTES_MAX);
+  }
+
+  Map<Integer, Long> bytesByLane() {
+    Map<Integer, Long> bytes = new TreeMap<>(programs.bytesByLane());
+    ofLane.forEach((lane, tally) -> bytes.merge(lane, tally.bytes(), Long::sum));
+    return bytes;
+  }
+
+  /** Each lane's places in their order, for the lanes that have any. */
+  List<Iterator<Place>> lanes() {
+    return byLane.values().stream().map(NavigableSet::iterator).toList();
+  }
+
+  Intent intentAt(Place place) {
+    byte[] record = Objects.requireNonNull(store.get(RecordKind.QUEUED, place.id()));
+    return intentIn(new Decoder(record));
+  }
+
+  VerifiedProgram program(Hash hash) {
+    return programs.load(hash);
+  }
+
+  /** It never joins the round that is being served, or newcomers could keep that from ending. */
+  void add(Call call, Arrival arrival, boolean isBlocked) {
+    NavigableSet<Place> lane = byLane.get(arrival.lane());
+    NavigableSet<Place> own = bySender.get(new Sender(arrival.lane(), call.payer()));
+    long after = own != null ? own.last().round() : lane != null ? lane.first().round() : 0;
+    programs.keep(call.program(), arrival.lane());
+    programs.addUser(call.program().hash());
+    write(placeOf(call.intent(), call.payer(), arrival, after + 1, !isBlocked), call.intent());
+  }
+
+  /** For one that had its turn and could not use it. */
+  void moveToBack(Call call, boolean isBlocked) {
+    Place place = Objects.requireNonNull(byId.get(call.id()));
+    long round = Objects.requireNonNull(byLane.get(place.arrival().lane())).last().round() + 1;
+    unlist(place);
+    write(
+        placeOf(
+            call.intent(),
+            call.payer(),
+            place.arrival(),
+            round,
+            !isBlocked && !place.holds().isEmpty()),
+        call.intent());
+  }
+
+  void remove(Hash id) {
+    Place place = Objects.requireNonNull(byId.get(id));
+    unlist(place);
+    programs.removeUser(place.program());
+    store.remove(RecordKind.QUEUED, id);
+  }
+
+  private static Place placeOf(
+      Intent intent, Hash payer, Arrival arrival, long round, boolean holds) {
+    int bytes = intent.toBytes().length() + OVERHEAD_BYTES;
+    return new Place(
+        intent.id(),
+        payer,
+        intent.program(),
+        arrival,
+        round,
+        bytes,
+        holds ? Deadlines.heldBy(intent) : List.of());
+  }
+
+  private void write(Place place, Intent intent) {
+    Arrival arrival = place.arrival();
+    Encoder out = new Encoder(place.bytes()).bytes(intent.toBytes().array());
+    out.nat(arrival.lane()).nat(arrival.height()).nat(arrival.timeMs()).nat(arrival.number());
+    store.put(
+        RecordKind.QUEUED,
+        place.id(),
+        out.nat(place.round()).bool(!place.holds().isEmpty()).toArray());
+    list(place);
+  }
+
+  private void restore(byte[] record) {
+    Decoder in = new Decoder(record);
+    Intent intent = intentIn(in);
+    Arrival arrival =
+        new Arrival(
+            in.natUpTo(Integer.MAX_VALUE), in.nat(), in.nat(), in.natUpTo(Integer.MAX_VALUE));
+    programs.addUser(intent.program());
+    list(placeOf(intent, Parties.of(intent).payer(), arrival, in.nat(), in.bool()));
+  }
+
+  private static Intent intentIn(Decoder in) {
+    return Decoder.whole(in.bytes(in.remaining()), Intent::decode);
+  }
+
+  private void list(Place place) {
+    int lane = place.arrival().lane();
+    byId.put(place.id(), place);
+    byLane.computeIfAbsent(lane, _ -> new TreeSet<>(IN_TURN)).add(place);
+    bySender
+        .computeIfAbsent(new Sender(lane, place.payer()), _ -> new TreeSet<>(IN_TURN))
+        .add(place);
+    place
+        .holds()
+        .forEach(key -> byHold.computeIfAbsent(key, _ -> new TreeSet<>(BY_ARRIVAL)).add(place));
+    count(ofPayer, place.payer(), place, 1);
+    count(ofLane, lane, place, 1);
+  }
+
+  private void unlist(Place place) {
+    int lane = place.arrival().lane();
+    byId.remove(place.id());
+    takeOut(byLane, lane, place);
+    takeOut(bySender, new Sender(lane, place.payer()), place);
+    place.holds().forEach(key -> takeOut(byHold, key, place));
+    count(ofPayer, place.payer(), place, -1);
+    count(ofLane, lane, place, -1);
+  }
+
+  private static <K> void takeOut(Map<K, NavigableSet<Place>> all, K key, Place place) {
+    all.computeIfPresent(
+        key, (_, places) -> places.remove(place) && places.isEmpty() ? null : places);
+  }
+
+  private static <K> void count(Map<K, Tally> all, K key, Place place, int sign) {
+    all.merge(
+        key,
+        new Tally(sign, (long) sign * place.bytes()),
+        (sum, more) ->
+            sum.count() + sign == 0
+                ? null
+                : new Tally(sum.count() + sign, sum.bytes() + more.bytes()));
+  }
+}

@@ -1,0 +1,80 @@
+package tollgate.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.state.Directory.ProgramSize;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
+
+/**
+ * The part of the {@link FinalQueue} that one cut judges: the first of each lane, then the second
+ * of each, and so on. The lanes take turns to go first, and the very first is taken whatever it
+ * weighs.
+ */
+final class QueueTurn {
+  private final List<Candidate> candidates = new ArrayList<>();
+  private final Map<Hash, VerifiedProgram> loaded = new HashMap<>();
+  private final Set<ProgramSize> weighed = new HashSet<>();
+  private final FinalQueue queue;
+  private final Pricing pricing;
+  private final int weightMax;
+  private long weight;
+
+  /** It has half of the cut, and what the cut's own entries leave of the rest. */
+  QueueTurn(Books books, CheckedCut cut, Pricing pricing) {
+    int whole = books.rules().cutSize().deploymentsMax();
+    this.queue = books.queue();
+    this.pricing = pricing;
+    this.weightMax = Math.max(whole / 2, whole - 2 * cut.entryCount());
+    List<Iterator<FinalQueue.Place>> lanes = new ArrayList<>(queue.lanes());
+    Collections.rotate(lanes, -ImportAllowance.firstOf(lanes.size(), cut.height()));
+    Queue<Iterator<FinalQueue.Place>> turns = new ArrayDeque<>(lanes);
+    while (!turns.isEmpty() && take(turns.element().next())) {
+      Iterator<FinalQueue.Place> lane = turns.remove();
+      if (lane.hasNext()) {
+        turns.add(lane);
+      }
+    }
+  }
+
+  List<Candidate> candidates() {
+    return candidates;
+  }
+
+  /** What the cut's own entries must leave to these. */
+  int weight() {
+    return (int) Math.min(weight, weightMax);
+  }
+
+  private boolean take(FinalQueue.Place place) {
+    Intent intent = queue.intentAt(place);
+    VerifiedProgram program = loaded.computeIfAbsent(place.program(), queue::program);
+    List<Wanted> imports = Wanted.allOf(intent.imports());
+    long more = Intake.weigh(intent, program) + weighIfNew(ProgramSize.of(program));
+    for (Wanted wanted : imports) {
+      more += pricing.imports().programBehind(wanted.key()).map(this::weighIfNew).orElse(0L);
+    }
+    if (!candidates.isEmpty() && weight + more > weightMax) {
+      return false;
+    }
+    weight += more;
+    Call call = Call.of(intent, program).orThrow();
+    Candidate.Wait wait = new Candidate.Wait(0, place.arrival().timeMs(), true);
+    candidates.add(pricing.candidate(call, pricing.needOf(call), imports, wait, null));
+    return true;
+  }
+
+  private long weighIfNew(ProgramSize program) {
+    return weighed.add(program) ? Intake.weigh(program) : 0;
+  }
+}
