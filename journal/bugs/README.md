@@ -683,6 +683,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A left archive that restarted on an empty folder made its successor say ready](unmounted-leaver-denies.md) | `ops4/unmounted-leaver-denies` | [`ChangingCommitteeTest.norDoesOneThatStartsOnAnEmptyFolder`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [One unpublished import hides the flaws that the others show](unpublished-import-hides-the-others.md) | none | [`AuditTest.anUnpublishedImportDoesNotHideAnothersFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`AuditTest.aNamesPresentCodeDoesNotVouchForAnotherPin`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
