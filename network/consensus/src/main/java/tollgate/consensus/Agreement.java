@@ -298,9 +298,7 @@ final class Agreement {
       pacemaker.restart();
       return;
     }
-    boolean isNeglected =
-        leader() != context.self()
-            && pacemaker.isNeglected(lanes.neglectedMicros(), lanes.objectionableMicros());
+    boolean isNeglected = leader() != context.self() && pacemaker.isNeglected(lanes);
     if (pacemaker.takeTurnToSkip(isFit)) {
       voter.voteToSkip();
     }

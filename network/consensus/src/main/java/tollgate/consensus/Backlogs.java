@@ -90,7 +90,13 @@ final class Backlogs {
         && (isBackedUp(peer) || (wasBackedUp(peer) && sentMicros <= markedMicros[peer]));
   }
 
-  private void ask(int peer) {
+  /** Whether an answer has shown that all has come which we sent by a moment. */
+  boolean hasReceived(int peer, long sentMicros) {
+    return arrivedUntilMicros[peer] >= sentMicros;
+  }
+
+  /** Sends a marker now. */
+  void ask(int peer) {
     askedMicros[peer] = loop.nowMicros();
     asker.accept(peer, new Ask(nonceAt(askedMicros[peer]), /* isJoining= */ false));
   }

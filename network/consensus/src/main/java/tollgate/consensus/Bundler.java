@@ -84,7 +84,7 @@ final class Bundler {
     return context.terms().termOf(view.getAsLong());
   }
 
-  private int leader() {
+  int leader() {
     return context.terms().leaderOf(view.getAsLong());
   }
 
@@ -100,6 +100,13 @@ final class Bundler {
     context.peers().sendAgain(new int[] {leader()}, new Blocks(Hop.LAST, blocks));
     int[] forwarders = IntStream.range(0, context.groups().count()).map(this::anyOf).toArray();
     context.peers().sendAgain(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
+  }
+
+  /** Sends a block that is being published to the leader too, so that no later one overtakes it. */
+  void handToLeader(Block block) {
+    if (!isDirect()) {
+      context.peers().send(leader(), new Blocks(Hop.LAST, List.of(block)));
+    }
   }
 
   /** Passes on blocks that we have verified, as their sender asked. */

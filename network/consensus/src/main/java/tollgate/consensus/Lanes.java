@@ -27,6 +27,7 @@ final class Lanes {
   private final Unrun unrun;
   private final Picker picker;
   private final Fitness fitness;
+  private final Inquiry inquiry;
   private long sweptMicros = Peers.LONG_AGO;
 
   /** When what has yet to run last gave a leader cause to leave our blocks out. */
@@ -44,6 +45,7 @@ final class Lanes {
     unrun = new Unrun(context, application, order);
     picker = new Picker(context, application, order, delivery, unrun);
     fitness = new Fitness(context, order, application);
+    inquiry = new Inquiry(context, order);
   }
 
   Fitness fitness() {
@@ -112,6 +114,11 @@ final class Lanes {
     return Math.min(waitedMicros, context.microsSince(excusedMicros));
   }
 
+  /** Whether that wait is shown to be the leader's doing, and not our own slowness. */
+  boolean isLeadersFault() {
+    return ownLane.isLeftOut(inquiry.chanceMicros(), picker.mayLackRoom());
+  }
+
   private boolean isHeldBack() {
     return application.isHeldBack(context.self());
   }
@@ -176,8 +183,9 @@ final class Lanes {
     boolean awaitsQueue = ownLane.oldestBytes() > 0 && unrun.mayHoldBack(ownLane.oldestBytes());
     excusedMicros = awaitsQueue ? context.nowMicros() : excusedMicros;
     boolean awaitsTurn = picker.mayLackRoom() && ownLane.payloadOverdueMicros() < LOST_MICROS;
-    ownLane.onTick(
-        isHeldBack() || awaitsTurn || awaitsQueue, fitness.isFit() && fitness.isInTouch());
+    boolean mayResend = (fitness.isFit() || fitness.hasKeptUp()) && fitness.isInTouch();
+    ownLane.onTick(isHeldBack() || awaitsTurn || awaitsQueue, mayResend);
+    inquiry.onTick(ownLane.isPressing());
     gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();

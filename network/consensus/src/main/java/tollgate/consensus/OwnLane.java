@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -45,6 +46,8 @@ final class OwnLane {
   /** We insist on only this part of an even share, since a leader counts from later than we do. */
   private static final int SHARE_PART = 2;
 
+  private static final int NO_ONE = -1;
+
   /** A payload's wait, which goes on from block to block if it is passed over. */
   private static final class Wait {
     final long startMicros;
@@ -53,6 +56,9 @@ final class OwnLane {
     final long dueBytes;
 
     long dueMicros = Long.MAX_VALUE;
+
+    /** Who has passed it over in a block that went straight to it, ahead of all later ones. */
+    int spurningLeader = NO_ONE;
 
     Wait(long startMicros, long dueBytes) {
       this.startMicros = startMicros;
@@ -67,11 +73,21 @@ final class OwnLane {
     long sentMicros;
     boolean isShared;
 
+    /** The leader to whom it last went straight, for being late, and when it first did. */
+    int pressedLeader = NO_ONE;
+
+    long pressedMicros;
+
     Pending(Block block, long madeMicros, Wait wait) {
       this.wait = wait;
       this.block = block;
       this.madeMicros = madeMicros;
       this.sentMicros = madeMicros;
+    }
+
+    void onPressed(int leader, long nowMicros) {
+      pressedMicros = leader == pressedLeader ? pressedMicros : nowMicros;
+      pressedLeader = leader;
     }
   }
 
@@ -131,7 +147,32 @@ final class OwnLane {
 
   /** How long our oldest block has waited to be final. */
   long waitedMicros() {
-    return pending.isEmpty() ? 0 : context.microsSince(pending.firstEntry().getValue().madeMicros);
+    return undecided().isEmpty() ? 0 : context.microsSince(undecided().getFirst().madeMicros);
+  }
+
+  /** If we run cuts late, the others are settled by cuts that have yet to be delivered. */
+  private SequencedCollection<Pending> undecided() {
+    return pending.tailMap(chain.tip().sequences().of(context.self()), false).sequencedValues();
+  }
+
+  /** Whether a late block has gone straight to the leader, and still waits. */
+  boolean isPressing() {
+    return undecided().stream().anyMatch(ours -> ours.pressedLeader == bundler.leader());
+  }
+
+  /**
+   * Whether the leader has left out a block that it was sent by a moment, or passed over a payload
+   * that it was sure to get in turn.
+   *
+   * @param mayLackRoom whether only those count that our share had covered by then
+   */
+  boolean isLeftOut(long chanceMicros, boolean mayLackRoom) {
+    int leader = bundler.leader();
+    return Stream.concat(undecided().stream(), passedOver.stream())
+            .anyMatch(ours -> ours.wait.spurningLeader == leader)
+        || undecided().stream()
+            .filter(ours -> ours.pressedLeader == leader && ours.pressedMicros <= chanceMicros)
+            .anyMatch(ours -> !mayLackRoom || ours.wait.dueMicros <= chanceMicros);
   }
 
   /** The size of that block, or 0. */
@@ -151,7 +192,7 @@ final class OwnLane {
 
   private long microsSinceOldest(ToLongFunction<Wait> moment) {
     long oldestMicros = context.nowMicros();
-    for (Collection<Pending> some : List.of(pending.values(), passedOver)) {
+    for (Collection<Pending> some : List.of(undecided(), passedOver)) {
       for (Pending ours : some) {
         oldestMicros = Math.min(oldestMicros, moment.applyAsLong(ours.wait));
       }
@@ -204,6 +245,10 @@ final class OwnLane {
       } else {
         context.counters().count("blocks_passed_over");
         passedOver.add(ours);
+        if (ours.pressedLeader == context.terms().leaderOf(cut.cut().view())
+            && ours.pressedMicros == ours.madeMicros) {
+          ours.wait.spurningLeader = ours.pressedLeader;
+        }
       }
     }
     if (!settled.isEmpty()) {
@@ -223,8 +268,8 @@ final class OwnLane {
   void onTick(boolean mayBeHeldBack, boolean mayResend) {
     adjustPace();
     long patienceMicros = mayBeHeldBack ? 5 * RESEND_MICROS : RESEND_MICROS;
-    if (pending.isEmpty()
-        || context.microsSince(pending.firstEntry().getValue().sentMicros) < patienceMicros
+    if (undecided().isEmpty()
+        || context.microsSince(undecided().getFirst().sentMicros) < patienceMicros
         || !mayResend
         || !chain.isLinkedUp()) {
       return;
@@ -234,12 +279,13 @@ final class OwnLane {
     if (!shared.isEmpty()) {
       bundler.publishAgain(shared);
     }
-    if (shared.size() < pending.size()) {
+    if (shared.size() < undecided().size()) {
       bundler.onLost();
     }
     shareTheRest();
-    for (Pending ours : pending.values()) {
+    for (Pending ours : undecided()) {
       blocks.add(ours.block);
+      ours.onPressed(bundler.leader(), context.nowMicros());
       ours.sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
     }
   }
@@ -253,7 +299,7 @@ final class OwnLane {
   }
 
   private List<Block> pendingBlocks(boolean isShared) {
-    return pending.values().stream()
+    return undecided().stream()
         .filter(ours -> ours.isShared == isShared)
         .map(ours -> ours.block)
         .toList();
@@ -312,7 +358,13 @@ final class OwnLane {
     } else {
       ours.isShared = true;
       sendToSuccessor(List.of(block));
+      if (earlier != null) {
+        bundler.handToLeader(block);
+      }
       bundler.publish(List.of(block));
+    }
+    if (earlier != null) {
+      ours.onPressed(bundler.leader(), madeMicros);
     }
     offer();
   }

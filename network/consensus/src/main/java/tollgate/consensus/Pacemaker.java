@@ -280,10 +280,11 @@ final class Pacemaker {
    * or holds time back. Once more than a third do, its term stalls and is skipped. A term that has
    * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
-  boolean isNeglected(long ownBlockWaitedMicros, long ownPayloadWaitedMicros) {
-    isLeftOut = neglect.leavesOut(ownBlockWaitedMicros);
+  boolean isNeglected(Lanes lanes) {
+    isLeftOut = neglect.leavesOut(lanes.neglectedMicros());
+    long ownPayloadWaitedMicros = lanes.objectionableMicros();
     objections.onWaited(ownPayloadWaitedMicros);
-    if (neglect.deservesObjection(ownPayloadWaitedMicros)) {
+    if (neglect.deservesObjection(ownPayloadWaitedMicros) && lanes.isLeadersFault()) {
       objections.raise();
     }
     // On slow links the time of a cut is old before it is final.

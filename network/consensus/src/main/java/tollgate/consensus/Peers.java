@@ -103,6 +103,15 @@ final class Peers {
     return backlogs.isUnderWay(peer, sentMicros);
   }
 
+  /** Asks a question whose answer will show that the peer {@link #hasReceived} all so far. */
+  void askForReceipt(int peer) {
+    backlogs.ask(peer);
+  }
+
+  boolean hasReceived(int peer, long sentMicros) {
+    return backlogs.hasReceived(peer, sentMicros);
+  }
+
   void onAnswer(int peer, Message.Answer answer) {
     backlogs.onAnswer(peer, answer.nonce());
   }

@@ -90,10 +90,11 @@
  * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
  * tollgate.consensus.Aggregators}, and at last votes and cuts go to everyone. The {@link
  * tollgate.consensus.Pacemaker} says when to skip, and {@link tollgate.consensus.Placement} when to
- * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term. One that is not
- * {@link tollgate.consensus.Fitness fit} has itself excused from duties, which no one can do for
- * another. When cores run short, the {@link tollgate.consensus.Pace} slows, and at last {@link
- * tollgate.consensus.Backpressure} puts cuts off.
+ * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term, after an {@link
+ * tollgate.consensus.Inquiry}. One that is not {@link tollgate.consensus.Fitness fit} has itself
+ * excused from duties, which no one can do for another. When cores run short, the {@link
+ * tollgate.consensus.Pace} slows, and at last {@link tollgate.consensus.Backpressure} puts cuts
+ * off.
  *
  * <p>The voting rules hold whoever proposes, however often, and whenever a skip is cast. So the
  * order of leaders may change, an {@link tollgate.consensus.Election} may give a term to a

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -44,6 +46,84 @@ final class ObjectionsTest {
     large.load(100, 12);
 
     assertThat(large.terms().termOf(large.get(0).consensus.status().view())).isEqualTo(first + 1);
+  }
+
+  /** Its blocks are long final when it comes to the cuts that hold them. */
+  @Test
+  void oneThatRunsCutsLateEndsNoTerm() {
+    assertNoTermEndsBeside(
+        slow -> slow.executableHeight = Math.max(0, cluster.height() - 95), /* perSecond= */ 10);
+  }
+
+  /** Its blocks reach the leader late, and it hears late that they are final. */
+  @ParameterizedTest
+  @ValueSource(longs = {900, 1_300, 2_500})
+  void norDoesOneWhoseFramesQueue(long eachWayMs) {
+    assertNoTermEndsBeside(
+        slow -> cluster.distanceMicros = member -> member == slow.index ? eachWayMs * 1000 : 0, 50);
+  }
+
+  @Test
+  void norDoesOneThatTrailsAndHasLostABlock() {
+    long[] steps = {0};
+    assertNoTermEndsBeside(
+        slow -> {
+          slow.executableHeight = Math.max(0, cluster.height() - 40);
+          boolean isLosing = ++steps[0] % 250 == 100;
+          cluster.isCut = (from, _) -> isLosing && from == slow.index;
+          cluster.isDoor = member -> !member.equals(slow);
+          if (isLosing) {
+            slow.submit();
+          }
+        },
+        50);
+  }
+
+  @Test
+  void norDoesOneThatStandsStillAgainAndAgain() {
+    assertNoTermEndsBeside(
+        slow -> {
+          if (cluster.world.random().nextInt(25) == 0) {
+            long micros = cluster.world.random().nextLong(900_000);
+            slow.loop.run(() -> slow.core.submit(() -> slow.core.charge(micros)));
+          }
+        },
+        50);
+  }
+
+  @Test
+  void aLeaderCannotIgnoreOneThatTrails() {
+    cluster.awaitReady();
+    cluster.load(50, 3);
+    Cluster.Member leader = cluster.leader();
+    Cluster.Member victim = cluster.get((leader.index + 1) % SIZE);
+    long first = term();
+    cluster.isCut = (from, to) -> from == victim.index && to == leader.index;
+    for (int step = 0; step < 200; step++) {
+      victim.executableHeight = cluster.height() - 40;
+      victim.submit();
+      cluster.load(50, 0.02);
+    }
+
+    assertThat(term()).isEqualTo(first + 1);
+  }
+
+  private void assertNoTermEndsBeside(Consumer<Cluster.Member> slowDown, int perSecond) {
+    cluster.awaitReady();
+    cluster.load(perSecond, 12);
+    long first = term();
+    Cluster.Member slow = cluster.get((cluster.leader().index + 3) % SIZE);
+    for (int step = 0; step < 20 * perSecond; step++) {
+      slowDown.accept(slow);
+      if (step % 5 == 0 && cluster.isDoor.test(slow)) {
+        slow.submit();
+      }
+      cluster.load(perSecond, 1.0 / perSecond);
+    }
+
+    assertThat(term()).isEqualTo(first);
+    slow.executableHeight = Long.MAX_VALUE;
+    cluster.assertAllServed();
   }
 
   @Test
