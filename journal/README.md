@@ -67,6 +67,7 @@
 ## A validator
 
 - [Holding cuts for an archive that is away](holding-cuts.md)
+- [Keeping each cut for as long as its receipts](keeping-cuts.md)
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)
 - [Reserving an answer before making it](reserving-answers.md)

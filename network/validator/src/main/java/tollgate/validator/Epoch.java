@@ -31,6 +31,7 @@ import tollgate.validator.epoch.Challenge;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
+import tollgate.validator.feed.AgedCuts;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Feeder;
@@ -56,6 +57,7 @@ final class Epoch implements Feeder.Origin {
       KeptCuts cuts,
       PastCuts pastCuts,
       CutAge cutAge,
+      AgedCuts agedCuts,
       CutHold cutHold,
       Lane lane,
       Freshness freshness,
@@ -79,6 +81,7 @@ final class Epoch implements Feeder.Origin {
   private Optional<Runnable> settlement = Optional.empty();
   private boolean isSettled = true;
   private boolean isEarlierOpen;
+  private boolean isLeft;
   private boolean hasClearedEarlier;
   private long prunedHeight;
 
@@ -204,6 +207,22 @@ final class Epoch implements Feeder.Origin {
   }
 
   @Override
+  public boolean readsAllItHas() {
+    return ordering().isStarted() && !isEarlierOpen && !isLeft;
+  }
+
+  @Override
+  public long lastBeside(long height) {
+    long last = Long.MAX_VALUE;
+    for (Committee it = committee;
+        !it.isFounding() && it.start().height() >= height;
+        it = it.at(it.start().height())) {
+      last = it.start().height();
+    }
+    return last;
+  }
+
+  @Override
   public Optional<Handover> handoverOf(long epoch) {
     long back = committee.domain().epoch() - epoch;
     List<Handover> earlier = post.handovers();
@@ -265,7 +284,11 @@ final class Epoch implements Feeder.Origin {
         lasting
             .cutAge()
             .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
-    long spareHeight = mayHold() ? lasting.cutHold().limit(aged) : Long.MAX_VALUE;
+    if (readsAllItHas()) {
+      lasting.agedCuts().tick(this, aged);
+    }
+    long unheldHeight = mayHold() ? lasting.cutHold().limit(aged) : Long.MAX_VALUE;
+    long spareHeight = Math.min(unheldHeight, lasting.agedCuts().spareHeight());
     holdHistory();
     prunePastCuts(spareHeight);
     lasting.cuts().tick();
@@ -302,6 +325,7 @@ final class Epoch implements Feeder.Origin {
 
   /** Ends its ordering. The files are synced and closed behind whatever job still uses them. */
   private void leave(Runnable onClosed) {
+    isLeft = true;
     ordering().sayLastWords(succession.handover().orElseThrow().votes());
     orderingLoop.close();
     forkWatch.stop();

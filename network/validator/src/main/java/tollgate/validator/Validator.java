@@ -52,6 +52,7 @@ import tollgate.validator.execution.Drift;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
+import tollgate.validator.feed.AgedCuts;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.FeedPage;
@@ -167,6 +168,9 @@ public final class Validator implements Network.Receiver {
     publisher.subscribe(cut -> reads.onCertified(cut.certified()));
     var cutHold = new CutHold(host);
     feeder = new Feeder(loop, this::epoch, keeper.history, cutHold, metrics);
+    var cuts =
+        new KeptCuts(
+            host, settings.retention().isArchive(), keeper.history, executor::executedHeight);
     lasting =
         new Epoch.Lasting(
             settings,
@@ -175,10 +179,11 @@ public final class Validator implements Network.Receiver {
             executor,
             certifier,
             keeper,
-            new KeptCuts(
-                host, settings.retention().isArchive(), keeper.history, executor::executedHeight),
+            cuts,
             new PastCuts(host.disk()),
             new CutAge(loop, settings.snapshotIntervalMs()),
+            new AgedCuts(
+                loop, cuts, keeper.history, settings.retention(), settings.snapshotIntervalMs()),
             cutHold,
             lane,
             freshness,

@@ -25,7 +25,7 @@ import tollgate.validator.files.FramedFile;
 import tollgate.validator.history.Gap;
 
 /**
- * A follower's certified cuts with their deployments, for those who follow it. Only the bulk worker
+ * A node's certified cuts with their deployments, for those who follow it. Only the bulk worker
  * uses it. It opens at its first use, and memory holds one number for each file.
  *
  * <p>An archive sets a file aside once it shows damage. Its heights are then a gap, which is filled
@@ -186,6 +186,29 @@ final class CutLog {
   long keptAbove(long height) {
     open();
     return Objects.requireNonNullElse(firstHeights.higher(height), top.unwritten.fromHeight());
+  }
+
+  /** Where its next file begins. */
+  Optional<Long> firstAbove(long height) {
+    open();
+    return Optional.ofNullable(firstHeights.higher(height));
+  }
+
+  /** The first height above all that it has. */
+  long endHeight() {
+    open();
+    return top.endHeight();
+  }
+
+  /** Deletes its oldest file, even if that is still being written. */
+  void dropOldest() {
+    open();
+    if (firstHeights.size() == 1) {
+      top.seal();
+    }
+    if (!firstHeights.isEmpty()) {
+      disk.delete(CutFile.NAMES.of(firstHeights.removeFirst()));
+    }
   }
 
   void pruneBelow(long height) {

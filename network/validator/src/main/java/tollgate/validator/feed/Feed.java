@@ -46,9 +46,6 @@ public final class Feed implements Ordering {
   /** How long an archive looks for cuts elsewhere, before it leaves a gap in them. */
   private static final long ARCHIVE_SEARCH_MICROS = 10_000_000;
 
-  /** So that its own followers may be away for minutes, and need no snapshot. */
-  private static final long EXTRA_KEPT_HEIGHTS = 10_000;
-
   private record Asked(long fromHeight, long atMicros) {}
 
   private record Arrival(int source, FeedPage page) {}
@@ -169,7 +166,7 @@ public final class Feed implements Ordering {
 
   @Override
   public void pruneBelow(long height) {
-    kept.pruneBelow(height - EXTRA_KEPT_HEIGHTS);
+    // It holds no cuts but those in the log, which go with their receipts.
   }
 
   @Override

@@ -76,6 +76,12 @@ public final class Feeder {
     /** For the bulk worker: where cuts begin again above a lacking one. */
     LongSupplier keptAbove(long height);
 
+    /** Whether a cut that it cannot read now is gone. Files change hands between epochs. */
+    boolean readsAllItHas();
+
+    /** The last height of a height's epoch, as far as is known. Later cuts of it never ran. */
+    long lastBeside(long height);
+
     /** How an epoch ended, if that is known. No earlier one is served without it. */
     Optional<Handover> handoverOf(long epoch);
   }

@@ -25,7 +25,8 @@ import tollgate.validator.history.Notes;
 
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive
- * that has sources fills it too while it votes, with the cuts that it runs.
+ * that has sources fills it too while it votes, with the cuts that it runs. Any other voter's comes
+ * from {@link AgedCuts}.
  */
 public final class KeptCuts {
   private static final long LOOK_MICROS = 250_000;
@@ -33,7 +34,14 @@ public final class KeptCuts {
   /** Well within the minute for which sources keep cuts anyway, so that its hold keeps moving. */
   private static final long SAVE_MICROS = 10_000_000;
 
+  /** Marks a log that a voter began with its own cuts, and that no source need make whole. */
+  private static final String OWN = "own-cuts";
+
+  /** What a log has left. */
+  record Left(long endHeight, boolean hasFiles) {}
+
   private final Loop loop;
+  private final Disk disk;
   private final boolean isArchive;
   private final LongSupplier executedHeight;
   private final History history;
@@ -62,12 +70,17 @@ public final class KeptCuts {
   /** The first height above all the cuts that a power cut would leave. */
   private long savedEndHeight;
 
+  /** Only the bulk worker uses this. */
+  private boolean isMarkedOwn;
+
   private boolean keepsAll;
   private boolean isFed;
   private Optional<GapFiller> votersFiller = Optional.empty();
 
   public KeptCuts(Host host, boolean isArchive, History history, LongSupplier executedHeight) {
     this.loop = host.loop();
+    this.disk = host.disk();
+    this.isMarkedOwn = disk.names().contains(OWN);
     this.isArchive = isArchive;
     this.history = history;
     this.executedHeight = executedHeight;
@@ -80,7 +93,8 @@ public final class KeptCuts {
   }
 
   public static boolean areOn(Disk disk) {
-    return disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
+    return !disk.names().contains(OWN)
+        && disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
   }
 
   public void onEpochBegun(List<Handover> earlier, boolean isFollower) {
@@ -127,6 +141,7 @@ public final class KeptCuts {
       lookMicros = Long.MAX_VALUE;
       change(
           () -> {
+            unmark();
             scrub.step(now);
             log.survey();
           },
@@ -223,12 +238,14 @@ public final class KeptCuts {
 
   /** As {@link tollgate.consensus.Ordering#readCuts}. */
   public Supplier<List<byte[]>> read(long fromHeight, long toHeight) {
-    return isInUse() ? () -> log.read(fromHeight, toHeight) : List::of;
+    return () -> log.read(fromHeight, toHeight);
   }
 
   /** For the bulk worker: where cuts begin again above a lacking one, if it keeps them. */
   public LongSupplier keptAbove(long height, LongSupplier otherwise) {
-    return isInUse() ? () -> log.keptAbove(height) : otherwise;
+    return isInUse()
+        ? () -> log.keptAbove(height)
+        : () -> log.firstAbove(height).orElseGet(otherwise::getAsLong);
   }
 
   /** The greatest height whose receipts it has, from this run or an earlier one. */
@@ -252,9 +269,36 @@ public final class KeptCuts {
     change(() -> log.fill(new CutFile.Chunk(page.fromHeight(), page.cuts())), done);
   }
 
-  void pruneBelow(long height) {
+  /** For the bulk worker: deletes the cuts below a height, and the next file if it gives way. */
+  Left trim(long lowHeight, boolean givesWay) {
     if (!isArchive) {
-      loop.work(Loop.Worker.BULK, () -> log.pruneBelow(height), () -> {});
+      log.pruneBelow(lowHeight);
+    }
+    if (givesWay) {
+      log.dropOldest();
+    }
+    return new Left(log.endHeight(), log.firstAbove(0).isPresent());
+  }
+
+  /** For the bulk worker. */
+  void addOwn(long fromHeight, List<byte[]> cuts) {
+    if (!isMarkedOwn) {
+      isMarkedOwn = true;
+      disk.open(OWN).close();
+      disk.syncNames();
+    }
+    log.append(fromHeight, cuts);
+  }
+
+  /** For the bulk worker. */
+  void syncOwn() {
+    log.sync();
+  }
+
+  private void unmark() {
+    if (isMarkedOwn) {
+      isMarkedOwn = false;
+      disk.delete(OWN);
     }
   }
 
@@ -264,7 +308,8 @@ public final class KeptCuts {
         || handovers.stream().anyMatch(it -> it.cutHash().equals(cut.hash()));
   }
 
-  private boolean isInUse() {
+  /** Whether every cut goes to the log as it comes. */
+  boolean isInUse() {
     return isFed || keepsAll;
   }
 

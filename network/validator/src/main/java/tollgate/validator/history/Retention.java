@@ -9,8 +9,9 @@ import java.util.List;
  * @param keepMsMin measured in cut time, back from the newest cut
  * @param budgetBytes for checkpoints and receipts, without their indexes
  * @param isPruned if not, the others say only how much to fetch, and nothing is deleted
+ * @param hasCuts whether cuts stay for as long as their receipts, while the disk has room
  */
-public record Retention(long keepMsMin, long budgetBytes, boolean isPruned) {
+public record Retention(long keepMsMin, long budgetBytes, boolean isPruned, boolean hasCuts) {
 
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -25,11 +26,16 @@ public record Retention(long keepMsMin, long budgetBytes, boolean isPruned) {
   }
 
   public Retention(long keepMsMin, long budgetBytes) {
-    this(keepMsMin, budgetBytes, true);
+    this(keepMsMin, budgetBytes, true, true);
   }
 
   public Retention withoutPruning() {
-    return new Retention(keepMsMin, budgetBytes, false);
+    return new Retention(keepMsMin, budgetBytes, false, hasCuts);
+  }
+
+  /** Old cuts go as they do on a crowded disk, whatever room is left. */
+  public Retention withoutCuts() {
+    return new Retention(keepMsMin, budgetBytes, isPruned, false);
   }
 
   public boolean isArchive() {

@@ -21,7 +21,7 @@ class DamagedCutsTest {
   private static final int IN_FIRST_CHUNK = 20;
   private static final int TWIN = 1;
 
-  private final Rig rig = new Rig(381);
+  private final Rig rig = new Rig(381, 4, Rig.FORGETFUL);
   private final Follower twin = new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
   private final Follower archive =
       new Follower(rig.cluster, 8, List.of(rig.member(0), twin), ARCHIVE, false);

@@ -42,7 +42,7 @@ import tollgate.validator.peers.Message;
 class FollowersTest {
   private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
 
-  private final Rig rig = new Rig(38);
+  private final Rig rig = new Rig(38, 4, Rig.FORGETFUL);
 
   @Test
   void aCopyThatRunsWhileItsDoorChecksItStillGetsItsReceipt() {

@@ -29,9 +29,24 @@ class LastCopyTest {
   private static final String CUTS = "feed-v1-0000000000000001.open";
   private static final String RECEIPTS = "history-v1-0000000000000000.open";
 
-  private final Rig rig = new Rig(491);
+  private final Rig rig = new Rig(491, 4, Rig.FORGETFUL);
   private final Follower archive =
       new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
+
+  @Test
+  void aLateArchiveGetsEveryCutWhoseReceiptsAreKept() {
+    Rig alone = new Rig(493);
+    alone.payFor(30);
+    alone.members().forEach(alone::kill);
+    alone.members().forEach(alone::start);
+    alone.payFor(30);
+
+    Follower late = new Follower(alone.cluster, 7, alone.cluster.members(), ARCHIVE, false);
+    alone.await("it serves", late::isReady);
+    alone.world.runFor(SECOND);
+
+    assertThat(status(late).cutGaps()).isEmpty();
+  }
 
   @Test
   void aLostLengthCostsOnlyItsOwnCuts() {
@@ -76,7 +91,7 @@ class LastCopyTest {
 
   @Test
   void timeInWhichTheValidatorsWereDownDoesNotAgeTheirCuts() {
-    Rig usual = new Rig(492, 4, Settings.STANDARD);
+    Rig usual = new Rig(492, 4, Rig.forgetful(Settings.STANDARD));
     Follower away =
         new Follower(
             usual.cluster,
@@ -314,7 +329,7 @@ class LastCopyTest {
   @ParameterizedTest
   @ValueSource(ints = {170, 195})
   void soDoesOneThatLostPowerInAQuietSpell(int quietSeconds) {
-    Rig usual = new Rig(495, 1, Settings.STANDARD);
+    Rig usual = new Rig(495, 1, Rig.forgetful(Settings.STANDARD));
     Settings settings = Settings.STANDARD.withRetention(Retention.ARCHIVE);
     Follower away = new Follower(usual.cluster, 7, usual.cluster.members(), settings, false);
     usual.payFor(1);
@@ -354,13 +369,13 @@ class LastCopyTest {
   @Test
   void anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut() {
     Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
-    Rig old = new Rig(493, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
+    Rig old = new Rig(493, 4, Rig.FORGETFUL.withRulebook(Rulebook.of(both.first())));
     Follower late =
         new Follower(old.cluster, 7, old.cluster.members(), ARCHIVE.withRulebook(both), false);
     late.forgoHolds();
     old.payFor(2);
     for (int each : old.members().toArray()) {
-      old.member(each).install(Rig.SETTINGS.withRulebook(both));
+      old.member(each).install(Rig.FORGETFUL.withRulebook(both));
       old.awaitReady(each);
     }
     old.await("the switch", () -> status(late).rules().inForce() > 6);

@@ -36,6 +36,10 @@ import tollgate.validator.peers.Message;
 final class Rig {
   static final int USERS = 1000;
   static final Settings SETTINGS = Settings.STANDARD.withSnapshotIntervalMs(4_000);
+
+  /** For sources that have lost their old cuts, unless an archive holds them. */
+  static final Settings FORGETFUL = forgetful(SETTINGS);
+
   private static final Genesis GENESIS = genesisOf(2 * USERS);
 
   final Cluster cluster;
@@ -74,6 +78,10 @@ final class Rig {
     world = cluster.world();
     committee = cluster.committee();
     members().forEach(this::awaitReady);
+  }
+
+  static Settings forgetful(Settings settings) {
+    return settings.withRetention(settings.retention().withoutCuts());
   }
 
   static Genesis genesisOf(int purses) {

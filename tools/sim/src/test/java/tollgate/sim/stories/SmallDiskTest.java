@@ -155,6 +155,20 @@ class SmallDiskTest {
   }
 
   @Test
+  void oldCutsGoBeforeAnyReceiptDoes() {
+    Rig usual = new Rig(2);
+    usual.payFor(30);
+    MemoryDisk disk = usual.member(0).disk();
+    String oldest = usual.files(0, "feed-").getFirst();
+
+    disk.setCapacityBytes(disk.sizeBytes() + (1 << 20));
+    usual.world.runFor(10 * SECOND);
+
+    assertThat(usual.files(0, "feed-")).doesNotContain(oldest);
+    usual.assertHasAllSaved(0);
+  }
+
+  @Test
   void aSmallGapIsMendedWithNoSpaceToSpare() {
     rig.payFor(5);
     rig.deploy(0, rig.deployments.run(printer(5_500), 0, rig.window(30_000)));
