@@ -273,6 +273,13 @@ public final class Consensus implements Ordering {
   }
 
   @Override
+  public void onLastCuts(List<WholeCut> cuts) {
+    if (run != null) {
+      run.onLastCuts(cuts);
+    }
+  }
+
+  @Override
   public VoteMemory voteMemory() {
     return run == null ? VoteMemory.NONE : run.voteMemory();
   }

@@ -79,6 +79,9 @@ public interface Ordering {
   /** Says that a cut is final, as a handover shows of its last. */
   default void onProvenFinal(Hash cut) {}
 
+  /** Takes cuts that a chain of hashes links to the last one of the epoch, oldest first. */
+  default void onLastCuts(List<WholeCut> cuts) {}
+
   default Optional<Votes> shortCertificate(Ballot checkpoint) {
     return Optional.empty();
   }

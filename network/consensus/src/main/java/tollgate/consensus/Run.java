@@ -222,6 +222,17 @@ final class Run implements Recovery.Progress {
     chain.decideUpTo(cut);
   }
 
+  void onLastCuts(List<WholeCut> cuts) {
+    for (WholeCut whole : cuts) {
+      if (whole.cut().height() > chain.delivered().height()) {
+        chain.add(whole.cut());
+        whole.blocks().forEach(order.blocks()::add);
+      }
+    }
+    onProvenFinal(cuts.getLast().cut().hash());
+    advance();
+  }
+
   VoteMemory voteMemory() {
     return recovery.voteMemory();
   }

@@ -139,6 +139,8 @@ final class MemberWiring implements Wiring {
       Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
       sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
     }
+    List<URI> apis = files.network().validators().stream().map(NetworkFile.Seat::api).toList();
+    validator.seekLastCutsAt(apis.size(), new SourceLinks(timers, apis));
     validator.start();
     keepMarking(validator, mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

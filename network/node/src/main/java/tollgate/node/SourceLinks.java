@@ -241,7 +241,11 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
     post(
         sources.get(source),
         CHALLENGE_TIME_MAX,
-        api -> api.post(FEED, frame, CHALLENGE_BYTES_MAX),
+        api ->
+            api.post(
+                FEED,
+                frame,
+                Challenge.Request.isFrame(frame) ? CHALLENGE_BYTES_MAX : FRAME_BYTES_MAX),
         answer);
   }
 

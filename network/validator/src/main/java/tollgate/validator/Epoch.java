@@ -17,6 +17,7 @@ import tollgate.consensus.Ordering;
 import tollgate.consensus.PastCuts;
 import tollgate.consensus.Tuning;
 import tollgate.consensus.VoteMemory;
+import tollgate.consensus.WholeCut;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Member;
@@ -28,6 +29,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.door.Lane;
 import tollgate.validator.epoch.Challenge;
+import tollgate.validator.epoch.LastCuts;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
@@ -82,6 +84,7 @@ final class Epoch implements Feeder.Origin {
   private boolean isSettled = true;
   private boolean isEarlierOpen;
   private boolean isLeft;
+  private Optional<LastCuts> lastCuts = Optional.empty();
   private boolean hasClearedEarlier;
   private long prunedHeight;
 
@@ -278,8 +281,30 @@ final class Epoch implements Feeder.Origin {
         });
   }
 
+  void seekLastCutsAt(int placeCount, Challenge.Places places) {
+    Consumer<List<WholeCut>> take =
+        cuts -> {
+          if (!isLeft) {
+            ordering().onLastCuts(cuts);
+          }
+        };
+    lastCuts =
+        Optional.of(new LastCuts(host, committee.domain().epoch(), placeCount, places, take));
+  }
+
+  /** A leaver has no use for the last state. */
+  void forgoLastCuts() {
+    lastCuts = Optional.empty();
+  }
+
   void tick() {
     settleIfSaved();
+    if (lasting.executor().ledger().isPresent()) {
+      succession
+          .handover()
+          .ifPresent(
+              ended -> lastCuts.ifPresent(it -> it.tick(ended, lasting.executor().finalHeight())));
+    }
     long aged =
         lasting
             .cutAge()

@@ -262,6 +262,11 @@ public final class Validator implements Network.Receiver {
     }
   }
 
+  /** For a member, in each epoch: see {@link tollgate.validator.epoch.LastCuts}. */
+  public void seekLastCutsAt(int placeCount, Challenge.Places places) {
+    epoch.seekLastCutsAt(placeCount, places);
+  }
+
   private boolean isChallengeMet() {
     return challenge.filter(Challenge::hasQuorum).isPresent();
   }
@@ -269,6 +274,9 @@ public final class Validator implements Network.Receiver {
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
     isOutOfNewest = epoch.isMissingFrom(newest.members());
+    if (isOutOfNewest) {
+      epoch.forgoLastCuts();
+    }
   }
 
   /** Starts the present epoch: the process's first, or the one that it has just moved on to. */

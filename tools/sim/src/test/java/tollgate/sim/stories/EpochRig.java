@@ -56,6 +56,7 @@ import tollgate.validator.Post;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
+import tollgate.validator.epoch.Challenge;
 import tollgate.validator.feed.Following;
 import tollgate.validator.peers.Guest;
 
@@ -272,6 +273,7 @@ final class EpochRig {
   }
 
   final class Machine {
+    UnaryOperator<byte[]> feedLie = UnaryOperator.identity();
     final int key;
 
     /** What its next epoch sees of its disk. */
@@ -442,26 +444,26 @@ final class EpochRig {
       started.succession().whenEnded(this::moveOnIfDue);
       traceVotes();
       started.start();
-      challengeMembers();
+      reachMembers();
       loop.after(0, this::watch);
     }
 
-    private void challengeMembers() {
+    private void reachMembers() {
       Committee ours = committees.get(epoch);
       FakeLoop own = loop;
-      if (!sitsIn(ours) && Consensus.remembersVotes(EpochDisk.of(disk, ours), 0)) {
-        validator()
-            .challengeMembers(
-                own,
-                ours.size(),
-                (seat, frame, answer) -> {
-                  List<byte[]> heard = new ArrayList<>();
-                  Machine asked = at(keyOf(ours, seat));
-                  if (!cutOff.get(key) && !cutOff.get(asked.key)) {
-                    asked.serve(frame, heard::add);
-                  }
-                  own.after(100_000, () -> answer.accept(heard.stream().findFirst()));
-                });
+      Challenge.Places places =
+          (seat, frame, answer) -> {
+            List<byte[]> heard = new ArrayList<>();
+            Machine asked = at(keyOf(ours, seat));
+            if (!cutOff.get(key) && !cutOff.get(asked.key)) {
+              asked.serve(frame, reply -> heard.add(asked.feedLie.apply(reply)));
+            }
+            own.after(100_000, () -> answer.accept(heard.stream().findFirst()));
+          };
+      if (sitsIn(ours)) {
+        validator().seekLastCutsAt(ours.size(), places);
+      } else if (Consensus.remembersVotes(EpochDisk.of(disk, ours), 0)) {
+        validator().challengeMembers(own, ours.size(), places);
       }
     }
 
@@ -661,7 +663,7 @@ final class EpochRig {
       validator().succession().whenEnded(this::moveOnIfDue);
       traceVotes();
       validator().start();
-      challengeMembers();
+      reachMembers();
       List<Runnable> waiting = List.copyOf(early);
       early.clear();
       waiting.forEach(Runnable::run);

@@ -1,0 +1,47 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.metrics.Count;
+
+/** A member misses its epoch's last cuts, and comes back when the others have moved on. */
+final class LeftBehindTest {
+  private final EpochRig rig = new EpochRig(1, 4);
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1, 2})
+  void itKeepsItsLedgerWhoeverLies(int liar) {
+    if (liar >= 0) {
+      rig.at(liar).feedLie = LeftBehindTest::withoutItsSecondCut;
+    }
+    rig.cutOff.set(3);
+    rig.propose(0, rig.change(List.of(3, 2, 1, 0)));
+    rig.await(
+        "the others move on",
+        () -> rig.members().stream().filter(it -> it.epoch() == 1).count() == 3);
+    rig.world.runFor(SECOND);
+
+    rig.cutOff.clear(3);
+    rig.awaitEpoch(1);
+
+    assertThat(rig.at(3).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    rig.audit();
+  }
+
+  private static byte[] withoutItsSecondCut(byte[] frame) {
+    FeedPage page = FeedPage.fromFrame(frame);
+    var cuts = new ArrayList<>(page.cuts());
+    if (cuts.size() > 1) {
+      cuts.remove(1);
+    }
+    return new FeedPage(page.fromHeight(), cuts, page.proof(), page.handover(), Optional.empty(), 0)
+        .toFrame();
+  }
+}
