@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
@@ -24,21 +23,17 @@ import tollgate.machine.Holding;
 import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.edition.Gate;
-import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
-import tollgate.protocol.Parties;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.runtime.Deployed;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.Services;
-import tollgate.runtime.Upgrade;
 import tollgate.runtime.asset.AssetRecords;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -190,55 +185,18 @@ record Books(
     return carried.size();
   }
 
+  private Lookups lookups() {
+    return new Lookups(machine, services);
+  }
+
   @Override
   public Optional<PublishedName> publishedName(Name name) {
-    return machine
-        .published(name.publisher(), name.label())
-        .map(
-            found ->
-                new PublishedName(
-                    found.deployment(),
-                    found.type(),
-                    found.program(),
-                    found.signers(),
-                    machine.upgradeOf(found),
-                    Optional.empty()))
-        .or(() -> service(name).map(this::nameOf));
-  }
-
-  private Optional<Deployed> service(Name name) {
-    return Optional.ofNullable(services.listing(Directory.labelKey(name.publisher(), name.label())))
-        .map(services::find);
-  }
-
-  private PublishedName nameOf(Deployed service) {
-    Parties parties = Parties.of(Decoder.whole(service.intent().array(), Intent::decode));
-    return new PublishedName(
-        service.id(),
-        ChannelType.PLAIN,
-        services.firstProgram(service),
-        parties.signers(),
-        Optional.ofNullable(service.upgrade()).map(Upgrade::deployment),
-        Optional.of(
-            new PublishedName.Standing(
-                service.address(),
-                service.height(),
-                Optional.ofNullable(service.service().ending()).map(_ -> service.endMs()),
-                service.program(),
-                Optional.ofNullable(service.service().upgrading())
-                    .map(
-                        _ ->
-                            new PublishedName.Upgradable(
-                                services.adminOf(service),
-                                service.noticeMs(),
-                                Optional.ofNullable(service.posted()))))));
+    return lookups().publishedName(name);
   }
 
   @Override
   public Reply read(Checkpoint last, Name name, Query query) {
-    return service(name)
-        .map(found -> services.read(found, query, last.height(), last.timeMs()))
-        .orElse(Reply.Failure.NO_SERVICE);
+    return lookups().read(last, name, query);
   }
 
   @Override
@@ -253,8 +211,7 @@ record Books(
 
   @Override
   public boolean isPublished(Name name) {
-    Hash key = Directory.labelKey(name.publisher(), name.label());
-    return machine.programBehind(key).isPresent() || services.listing(key) != null;
+    return lookups().isPublished(name);
   }
 
   @Override

@@ -19,6 +19,7 @@ import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.machine.KeptId;
+import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
@@ -39,9 +40,10 @@ import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
 
 /** The state after some height. One thread at a time may use it, unless a method says otherwise. */
-public final class Ledger {
+public final class Ledger implements Contracts {
   private final Commons commons;
   private final Rulebook rulebook;
+  private final Holds holds;
   private @Nullable Engine engine;
   private Checkpoint checkpoint;
   private volatile Optional<StorageUse> storageUse;
@@ -54,6 +56,7 @@ public final class Ledger {
     Rules rules = rulebook.get(checkpoint.rules());
     this.commons = Commons.open(store);
     this.rulebook = rulebook;
+    this.holds = new Holds(store);
     this.engine = rules.open(commons);
     this.checkpoint = checkpoint;
     this.storageUse = engine().storageUse();
@@ -90,6 +93,7 @@ public final class Ledger {
     return new Ledger(store, checkpoint, rulebook);
   }
 
+  @Override
   public Checkpoint checkpoint() {
     return checkpoint;
   }
@@ -146,6 +150,7 @@ public final class Ledger {
     commons.store().prefetchWith(workers);
     Applied applied = engine().apply(checkpoint, cut, workers).under(rules.version());
     commons.store().prefetchWith(Workers.NONE);
+    holds.onCut(checkpoint, applied.checkpoint(), rules);
     checkpoint = applied.checkpoint();
     storageUse = engine().storageUse();
     return applied;
@@ -154,6 +159,10 @@ public final class Ledger {
   /** This height, kept readable until it is closed. Taking it costs next to nothing. */
   public LedgerView view() {
     return new LedgerView(checkpoint, commons.store().view());
+  }
+
+  public Holds holds() {
+    return holds;
   }
 
   /** Puts this height in the log, for {@link #open}. It costs only the last changes. */
@@ -170,12 +179,12 @@ public final class Ledger {
     return commons.store().balance(address);
   }
 
-  /** An asset other than the token, by its id. */
+  @Override
   public Optional<Issue> asset(Hash id) {
     return engine().assets().flatMap(it -> it.issue(id));
   }
 
-  /** What a purse has of such an asset. */
+  @Override
   public AssetAccount account(Hash asset, Hash purse) {
     return engine()
         .assets()
@@ -183,7 +192,7 @@ public final class Ledger {
         .orElse(AssetAccount.absent(asset, purse));
   }
 
-  /** A page of a purse's accounts, in the order of their assets' ids. The first is after zeros. */
+  @Override
   public List<AssetAccount> accounts(Hash purse, Hash afterAsset, int countMax) {
     return engine()
         .assets()
@@ -199,6 +208,13 @@ public final class Ledger {
   public BalanceProof prove(Hash address) {
     try (LedgerView view = view()) {
       return view.prove(address);
+    }
+  }
+
+  @Override
+  public AssetProof prove(AssetAccount account) {
+    try (LedgerView view = view()) {
+      return view.prove(account);
     }
   }
 
@@ -266,21 +282,22 @@ public final class Ledger {
     return engine().intent(id).map(bytes -> Decoder.whole(bytes.array(), Intent::decode));
   }
 
+  @Override
   public Optional<PublishedName> published(Name name) {
     return engine().publishedName(name);
   }
 
-  /** Whether {@link #published} would find it. This loads no program. */
+  @Override
   public boolean isPublished(Name name) {
     return engine().isPublished(name);
   }
 
-  /** A page of the state of the deployment that publishes a name. */
+  @Override
   public Optional<Contents> contents(Name name, Contents.Query query) {
     return engine().contents(name, query);
   }
 
-  /** Runs a service's view, or reads its cell or rows, within one call's work. Nothing changes. */
+  @Override
   public Reply read(Name name, Query query) {
     return engine().read(checkpoint, name, query);
   }

@@ -16,8 +16,7 @@ import tollgate.runtime.asset.Issue;
 import tollgate.schema.Asset;
 import tollgate.schema.AssetBalances;
 import tollgate.schema.ErrorCode;
-import tollgate.state.Ledger;
-import tollgate.state.LedgerView;
+import tollgate.state.Contracts;
 
 /** Assets, and what purses have of them. */
 final class AssetRoutes {
@@ -33,12 +32,16 @@ final class AssetRoutes {
   }
 
   void addTo(Router router) {
-    router.get("/v1/assets/{id}", this::asset).get("/v1/purses/{address}/assets", this::accounts);
+    router
+        .get("/v1/assets/{id}", this::asset)
+        .takingHeight()
+        .get("/v1/purses/{address}/assets", this::accounts)
+        .takingHeight();
   }
 
   private void asset(Request request, Exchange exchange) {
     Hash id = request.hash("id");
-    reads.<Optional<Issue>>read(
+    reads.<Optional<Issue>>readContracts(
         request,
         exchange,
         LedgerRoutes.LOOKUP,
@@ -71,7 +74,7 @@ final class AssetRoutes {
     if (only.equals(Optional.of(Movements.TOKEN))) {
       throw new MalformedException("that is the token, whose balance is at /v1/purses/" + purse);
     }
-    reads.<Page>read(
+    reads.<Page>readContracts(
         request,
         exchange,
         new LedgerReads.Cost(
@@ -91,11 +94,9 @@ final class AssetRoutes {
         });
   }
 
-  private static Page proved(Ledger ledger, List<AssetAccount> accounts) {
-    try (LedgerView view = ledger.view()) {
-      return new Page(
-          accounts.stream().limit(AssetBalances.ASSETS_MAX).map(view::prove).toList(),
-          accounts.size() > AssetBalances.ASSETS_MAX);
-    }
+  private static Page proved(Contracts ledger, List<AssetAccount> accounts) {
+    return new Page(
+        accounts.stream().limit(AssetBalances.ASSETS_MAX).map(ledger::prove).toList(),
+        accounts.size() > AssetBalances.ASSETS_MAX);
   }
 }

@@ -51,7 +51,7 @@ final class DryRunRoute {
           Verdict<Deployment> read =
               Deployment.read(Replies.bytesIn(request, exchange, "deployment"))
                   .then(deployment -> Authorized.checkUnsigned(deployment, network));
-          return (CodeQuery<Outcome>)
+          return (CodeQuery<Ledger, Outcome>)
               ledger ->
                   switch (read) {
                     case Verdict.Rejected<Deployment>(Invalid why) -> new Refused(Problem.of(why));

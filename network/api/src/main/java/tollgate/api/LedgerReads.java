@@ -7,9 +7,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
+import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.state.Contracts;
 import tollgate.state.Ledger;
 import tollgate.validator.CodeQuery;
+import tollgate.validator.Validator;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Unavailable;
@@ -23,6 +28,7 @@ import tollgate.validator.answer.Unavailable;
  */
 final class LedgerReads {
   private static final long HEIGHT_WAIT_MS = 5_000;
+  private static final long NEWEST = -1;
   private static final long PARSED_BYTES_PER_MICRO = 25;
 
   /**
@@ -47,12 +53,57 @@ final class LedgerReads {
       Cost cost,
       Supplier<Function<Ledger, T>> prepare,
       Consumer<Reading<T>> then) {
-    long minHeight = request.number("minHeight", 0, Long.MAX_VALUE);
-    long micros = cost.micros() + exchange.body().length / PARSED_BYTES_PER_MICRO;
-    Runnable inTurn =
+    long minHeight = minHeight(request);
+    Way<Ledger> way = (it, query, reply) -> it.read(minHeight, query, reply);
+    inTurn(
+        exchange,
+        minHeight,
+        cost,
+        () -> new Read<Ledger, T>(exchange, cost, prepare.get(), then).start(way));
+  }
+
+  /** The same, at the request's {@code height} if it names one. */
+  <T> void readContracts(
+      Request request,
+      Exchange exchange,
+      Cost cost,
+      Supplier<Function<Contracts, T>> prepare,
+      Consumer<Reading<T>> then) {
+    long height = request.number(Router.HEIGHT, NEWEST, Long.MAX_VALUE);
+    long minHeight = minHeight(request);
+    if (height != NEWEST && height < minHeight) {
+      throw new MalformedException("height is below minHeight");
+    }
+    Runnable start =
+        height == NEWEST
+            ? () ->
+                new Read<Ledger, T>(exchange, cost, prepare.get(), then)
+                    .start((it, query, reply) -> it.read(minHeight, query, reply))
+            : () ->
+                new Read<Contracts, T>(exchange, cost, prepare.get(), then)
+                    .start((it, query, reply) -> it.readAt(height, query, reply));
+    inTurn(exchange, Math.max(height, minHeight), cost, start);
+  }
+
+  /** Has a height held, for {@link #readContracts}. */
+  void hold(Request request, Exchange exchange, Cost cost, Consumer<CertifiedCheckpoint> then) {
+    long minHeight = minHeight(request);
+    inTurn(
+        exchange,
+        minHeight,
+        cost,
         () ->
-            exchange.afterPaying(
-                micros, () -> new Read<>(exchange, cost, prepare.get(), then).start(minHeight));
+            validator.<Answer<CertifiedCheckpoint>>ask(
+                exchange, (it, reply) -> it.hold(minHeight, reply), Replies.given(exchange, then)));
+  }
+
+  private static long minHeight(Request request) {
+    return request.number("minHeight", 0, Long.MAX_VALUE);
+  }
+
+  private void inTurn(Exchange exchange, long minHeight, Cost cost, Runnable start) {
+    long micros = cost.micros() + exchange.body().length / PARSED_BYTES_PER_MICRO;
+    Runnable inTurn = () -> exchange.afterPaying(micros, start);
     if (hasReached(minHeight) || validator.phase().whyClosed().isPresent()) {
       inTurn.run();
       return;
@@ -80,34 +131,39 @@ final class LedgerReads {
         "this validator has not certified height " + height + " in time");
   }
 
-  private final class Read<T> {
+  /** How a query gets to the state that it is about. */
+  private interface Way<L> {
+    void ask(Validator validator, Function<L, Long> query, Consumer<Answer<Reading<Long>>> reply);
+  }
+
+  private final class Read<L, T> {
     private final Exchange exchange;
     private final Cost cost;
     private final Consumer<Reading<T>> then;
-    private volatile @Nullable Function<Ledger, T> query;
+    private volatile @Nullable Function<? super L, T> query;
     private volatile @Nullable T result;
     private Runnable release = () -> {};
 
-    Read(Exchange exchange, Cost cost, Function<Ledger, T> query, Consumer<Reading<T>> then) {
+    Read(Exchange exchange, Cost cost, Function<? super L, T> query, Consumer<Reading<T>> then) {
       this.exchange = exchange;
       this.cost = cost;
       this.query = query;
       this.then = then;
     }
 
-    void start(long minHeight) {
+    void start(Way<L> way) {
       release = exchange.hold(Weight.of(cost.bytes(), 0));
       exchange.onFinish(this::forget);
-      Function<Ledger, Long> timed =
-          query instanceof CodeQuery<T> ? (CodeQuery<Long>) this::run : this::run;
+      Function<L, Long> timed =
+          query instanceof CodeQuery ? (CodeQuery<L, Long>) this::run : this::run;
       validator.<Answer<Reading<Long>>>ask(
-          exchange, (it, reply) -> it.read(minHeight, timed, reply), this::onAnswer);
+          exchange, (it, reply) -> way.ask(it, timed, reply), this::onAnswer);
     }
 
     /** On the ledger's worker. Returns the time that it took. */
-    private long run(Ledger ledger) {
+    private long run(L ledger) {
       long startNanos = System.nanoTime();
-      Function<Ledger, T> wanted = query;
+      Function<? super L, T> wanted = query;
       if (wanted != null) {
         result = wanted.apply(ledger);
       }

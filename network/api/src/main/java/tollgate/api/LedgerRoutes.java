@@ -62,6 +62,8 @@ final class LedgerRoutes {
         .get("/v1/purses/{address}", this::purse)
         .post("/v1/balances", this::balances)
         .get("/v1/names/{publisher}/{label}/state", this::state)
+        .takingHeight()
+        .post("/v1/holds", this::hold)
         .post("/v1/open-names", (in, out) -> typeOf(in, out, LedgerRoutes::openType))
         .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType));
   }
@@ -122,9 +124,21 @@ final class LedgerRoutes {
     return addresses;
   }
 
+  private void hold(Request request, Exchange exchange) {
+    reads.hold(
+        request,
+        exchange,
+        LOOKUP,
+        held ->
+            exchange.reply(
+                Replies.json(
+                    Weight.of(HOLDING_BYTES, 0),
+                    () -> Json.object("height", held.checkpoint().height()))));
+  }
+
   private void state(Request request, Exchange exchange) {
     Name name = name(request);
-    reads.read(
+    reads.readContracts(
         request,
         exchange,
         STATE,

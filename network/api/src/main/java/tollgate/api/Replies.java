@@ -103,6 +103,7 @@ final class Replies {
         switch (why.reason()) {
           case BEHIND, STALE -> ErrorCode.NOT_READY;
           case PROGRAM_NEEDED -> ErrorCode.NEEDS_PROGRAM;
+          case HEIGHT_GONE -> ErrorCode.EXPIRED;
           default -> otherwise;
         };
     return new Problem(code, why.code(), why.message());

@@ -17,7 +17,7 @@ import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
-import tollgate.state.Ledger;
+import tollgate.state.Contracts;
 import tollgate.state.PublishedName;
 import tollgate.validator.CodeQuery;
 import tollgate.validator.answer.Reading;
@@ -37,26 +37,26 @@ final class ServiceRoute {
   }
 
   void addTo(Router router) {
-    router.post("/v1/names/{publisher}/{label}/query", this::query);
+    router.post("/v1/names/{publisher}/{label}/query", this::query).takingHeight();
   }
 
   private void query(Request request, Exchange exchange) {
     Name name = LedgerRoutes.name(request);
     long queryBytes = (long) Weights.DECODED_BYTES_PER_BYTE * exchange.body().length;
-    reads.read(
+    reads.readContracts(
         request,
         exchange,
         new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
         () -> {
           ServiceQuery query = ServiceQuery.fromJson(JsonValue.parse(exchange.body()));
           return query instanceof ServiceQuery.View
-              ? (CodeQuery<Reply>) ledger -> ask(ledger, name, query)
+              ? (CodeQuery<Contracts, Reply>) ledger -> ask(ledger, name, query)
               : ledger -> ask(ledger, name, query);
         },
         reading -> reply(reading, exchange));
   }
 
-  private static Reply ask(Ledger ledger, Name name, ServiceQuery query) {
+  private static Reply ask(Contracts ledger, Name name, ServiceQuery query) {
     return switch (query) {
       case ServiceQuery.View it -> ledger.read(name, new Query.View(it.name(), it.arguments()));
       case ServiceQuery.Cells it -> cells(ledger, name, it.names());
@@ -66,7 +66,7 @@ final class ServiceRoute {
     };
   }
 
-  private static Reply cells(Ledger ledger, Name name, List<String> wanted) {
+  private static Reply cells(Contracts ledger, Name name, List<String> wanted) {
     PublishedName published = ledger.published(name).orElse(null);
     Service service =
         published == null

@@ -16,7 +16,10 @@ public enum ErrorCode {
   NOT_ADMITTED(429),
   /** The deployment came by its program's hash, and this validator lacks the program. */
   NEEDS_PROGRAM(409),
-  /** Its window has closed, and this validator has all the window's receipts and none for it. */
+  /**
+   * Its window has closed, and this validator has all the window's receipts and none for it. Or,
+   * with the reason {@code height-gone}, a read named a height that is not held.
+   */
   EXPIRED(410),
   /** This validator does not know of it, which does not mean that it never was. */
   UNKNOWN(404),

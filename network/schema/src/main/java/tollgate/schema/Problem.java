@@ -24,6 +24,9 @@ public record Problem(ErrorCode code, String reason, String message) {
   /** The reason for {@code bad-request} if a service is asked for a plain contract's state. */
   public static final String IS_SERVICE = "is-service";
 
+  /** The reason for {@code expired} if a read names a height that is not held. */
+  public static final String HEIGHT_GONE = "height-gone";
+
   private static final int TEXT_BYTES_MAX = 1 << 16;
 
   public Problem(ErrorCode code, String message) {

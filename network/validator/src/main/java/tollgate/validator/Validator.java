@@ -32,6 +32,7 @@ import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
+import tollgate.state.Contracts;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.answer.Answer;
@@ -488,6 +489,17 @@ public final class Validator implements Network.Receiver {
   public <T> void read(
       long minHeight, Function<Ledger, T> query, Consumer<Answer<Reading<T>>> answer) {
     reads.read(minHeight, query, answer);
+  }
+
+  /** Holds a height that is no older than the present, and answers once it is certified. */
+  public void hold(long minHeight, Consumer<Answer<CertifiedCheckpoint>> answer) {
+    reads.hold(minHeight, answer);
+  }
+
+  /** As {@link #read}, at exactly a height that is held. */
+  public <T> void readAt(
+      long height, Function<Contracts, T> query, Consumer<Answer<Reading<T>>> answer) {
+    reads.readAt(height, query, answer);
   }
 
   /** Shows each height as it is certified. Heights rise, and skip those that a snapshot covers. */

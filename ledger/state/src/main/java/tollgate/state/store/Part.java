@@ -1,6 +1,11 @@
 package tollgate.state.store;
 
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
 /**
@@ -60,5 +65,35 @@ record Part(RecordKind kind, Hash key, int number) {
     to[at + 1] = (byte) kind.ordinal();
     key.write(to, at + 2);
     Words.set(to, at + 2 + Hash.BYTES, number);
+  }
+
+  /** A whole record, from the pages where its parts belong. */
+  static byte @Nullable [] valueOf(
+      RecordKind kind, Hash key, Function<Hash, @Nullable Page> pages, NodeLog log) {
+    Part part = new Part(kind, key, 0);
+    Hash treeKey = part.treeKey();
+    Page page = pages.apply(treeKey);
+    int at = page == null ? -1 : page.find(treeKey);
+    if (page == null || at < 0) {
+      return null;
+    }
+    if (!page.hasChild(at)) {
+      return Entry.inlineValue(page.body, at);
+    }
+    byte[] blob = page.blobAt(at, log);
+    if (!isFollowed(blob, 0)) {
+      return Arrays.copyOfRange(blob, HEADER_BYTES, blob.length);
+    }
+    Encoder value = new Encoder(2 * blob.length);
+    while (true) {
+      value.raw(blob, HEADER_BYTES, blob.length - HEADER_BYTES);
+      if (!isFollowed(blob, 0)) {
+        return value.toArray();
+      }
+      part = part.next();
+      treeKey = part.treeKey();
+      page = Objects.requireNonNull(pages.apply(treeKey));
+      blob = page.blobAt(page.find(treeKey), log);
+    }
   }
 }

@@ -157,29 +157,7 @@ public final class Store {
 
   /** The record, as last put, whether or not that was committed. */
   public byte @Nullable [] get(RecordKind kind, Hash key) {
-    Part part = new Part(kind, key, 0);
-    Hash treeKey = part.treeKey();
-    Page page = tree.pageOf(RECORDS, treeKey);
-    int at = page == null ? -1 : page.find(treeKey);
-    if (page == null || at < 0) {
-      return null;
-    }
-    if (!page.hasChild(at)) {
-      return Entry.inlineValue(page.body, at);
-    }
-    byte[] blob = page.blobAt(at, storage.log());
-    if (!Part.isFollowed(blob, 0)) {
-      return Arrays.copyOfRange(blob, Part.HEADER_BYTES, blob.length);
-    }
-    Encoder value = new Encoder(2 * blob.length);
-    while (true) {
-      value.raw(blob, Part.HEADER_BYTES, blob.length - Part.HEADER_BYTES);
-      if (!Part.isFollowed(blob, 0)) {
-        return value.toArray();
-      }
-      part = part.next();
-      blob = Objects.requireNonNull(blob(part));
-    }
+    return Part.valueOf(kind, key, treeKey -> tree.pageOf(RECORDS, treeKey), storage.log());
   }
 
   /** Says who shares the work of each {@link #prefetch} from now on. */
@@ -341,6 +319,19 @@ public final class Store {
     return new StoreView(storage.log(), tree.root(), null, tree.freeze());
   }
 
+  /** The same without the purses, so that it does not keep what payments change. */
+  public StoreView viewOfRecords() {
+    Invariant.check(tree.root().staleChildren == 0, "a view is of committed state");
+    Branch root = (Branch) tree.root().copy();
+    root.detach(PURSES.ordinal());
+    return new StoreView(storage.log(), root, null, tree.freeze());
+  }
+
+  /** The memory that open views take for records which have changed since. */
+  public long viewedRecordBytes() {
+    return tree.viewedRecordBytes();
+  }
+
   static long balanceIn(@Nullable Page page, Hash key) {
     int at = page == null ? -1 : page.find(key);
     return page == null || at < 0 ? 0 : page.balanceAt(at);
@@ -368,13 +359,6 @@ public final class Store {
     long after = Math.addExact(before - debit, credit);
     page.setBalance(at, key, after);
     return after;
-  }
-
-  private byte @Nullable [] blob(Part part) {
-    Hash key = part.treeKey();
-    Page page = tree.pageOf(RECORDS, key);
-    int at = page == null ? -1 : page.find(key);
-    return page == null || at < 0 ? null : page.blobAt(at, storage.log());
   }
 
   /** Replaces one piece, and then those after it. */

@@ -43,11 +43,11 @@ public final class StoreView implements AutoCloseable {
 
   public long balance(Hash address) {
     Hash key = StateTree.purseKey(address);
-    Tree.Descent pastCache = (parent, index) -> parent.peek(index, log);
-    return read(
-        () ->
-            Store.balanceIn(
-                Tree.pageOf(rootFor(Section.PURSES, key), Section.PURSES, key, pastCache), key));
+    return read(() -> Store.balanceIn(pageOf(Section.PURSES, key), key));
+  }
+
+  public byte @Nullable [] get(RecordKind kind, Hash key) {
+    return read(() -> Part.valueOf(kind, key, treeKey -> pageOf(Section.RECORDS, treeKey), log));
   }
 
   public BalanceProof prove(Hash address) {
@@ -93,11 +93,15 @@ public final class StoreView implements AutoCloseable {
     release.run();
   }
 
-  private synchronized <T> T read(Supplier<T> reader) {
+  private synchronized <T extends @Nullable Object> T read(Supplier<T> reader) {
     if (isClosed) {
       throw new IllegalStateException("the view is closed");
     }
     return reader.get();
+  }
+
+  private @Nullable Page pageOf(Section section, Hash key) {
+    return Tree.pageOf(rootFor(section, key), section, key, (parent, at) -> parent.peek(at, log));
   }
 
   private Branch rootFor(Section section, Hash key) {

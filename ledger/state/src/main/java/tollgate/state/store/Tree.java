@@ -4,7 +4,6 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.protocol.StateTree.digit;
 
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,6 @@ import tollgate.codec.Hash;
 
 /** The writer's version of the tree. Threads may change it at once, each below its own branch. */
 final class Tree {
-  private static final long NO_VIEW = -1;
 
   /** A way down the tree: through the cache, or past it. */
   interface Descent {
@@ -23,12 +21,11 @@ final class Tree {
   private final Descent throughCache;
   private final AtomicLong changedBytes = new AtomicLong();
 
-  /** Views are closed on any thread. */
-  private final ConcurrentSkipListSet<Long> viewedGenerations = new ConcurrentSkipListSet<>();
+  private final Frozen frozen = new Frozen();
 
   private Branch root;
   private long generation;
-  private long newestViewed = NO_VIEW;
+  private long newestViewed = Frozen.NONE;
 
   Tree(Branch root, Cache cache) {
     this.root = root;
@@ -96,15 +93,18 @@ final class Tree {
 
   /** Keeps the present nodes as they are, until what this returns is run. */
   Runnable freeze() {
-    long frozen = generation++;
-    newestViewed = frozen;
-    viewedGenerations.add(frozen);
-    return () -> viewedGenerations.remove(frozen);
+    newestViewed = generation++;
+    return frozen.add(newestViewed);
+  }
+
+  long viewedRecordBytes() {
+    return frozen.recordBytes();
   }
 
   Branch writableRoot() {
-    if (newestViewed != NO_VIEW && root.staleChildren == 0) {
-      newestViewed = Objects.requireNonNullElse(viewedGenerations.floor(newestViewed), NO_VIEW);
+    if (newestViewed != Frozen.NONE && root.staleChildren == 0) {
+      newestViewed = frozen.newestUpTo(newestViewed);
+      frozen.sweep();
     }
     root = (Branch) writable(root);
     return root;
@@ -144,6 +144,7 @@ final class Tree {
       node.place = Node.NOWHERE;
       return node;
     }
+    frozen.keep(node, newestViewed);
     Node copy = node.copy();
     copy.generation = generation;
     copy.credit = node.credit;

@@ -15,6 +15,8 @@ import tollgate.schema.MediaType;
 
 /** Finds the handler for a request, from paths in OpenAPI's notation. */
 public final class Router {
+  public static final String HEIGHT = "height";
+
   private static final Map<String, String> PREFLIGHT_HEADERS =
       Map.of(
           "access-control-allow-headers", "authorization, content-type, last-event-id",
@@ -26,6 +28,7 @@ public final class Router {
     final String[] segments;
     final int labelIndex;
     final BiConsumer<Request, Exchange> handler;
+    boolean takesHeight;
     long requests;
 
     Route(HttpMethod method, String path, BiConsumer<Request, Exchange> handler) {
@@ -46,6 +49,15 @@ public final class Router {
 
   public Router post(String path, BiConsumer<Request, Exchange> handler) {
     routes.add(new Route(HttpMethod.POST, path, handler));
+    return this;
+  }
+
+  /**
+   * Says that the last route answers at the {@code height} that a request names. All others refuse
+   * one, since their answer would pass for that height's.
+   */
+  public Router takingHeight() {
+    routes.getLast().takesHeight = true;
     return this;
   }
 
@@ -72,6 +84,9 @@ public final class Router {
       if (route.method.equals(method)) {
         route.requests++;
         Map<String, List<String>> parameters = parameters(route.segments, segments, target);
+        if (!route.takesHeight && target.parameters().containsKey(HEIGHT)) {
+          throw new MalformedException("this path cannot answer for a chosen height");
+        }
         route.handler.accept(exchange.toRequest(parameters), exchange);
         return;
       }

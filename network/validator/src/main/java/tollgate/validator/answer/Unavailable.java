@@ -23,7 +23,9 @@ public record Unavailable(Reason reason, String message) {
     /** The validity window has yet to open. */
     TOO_EARLY,
     /** The rules in force do not take it, and later ones may. */
-    LATER_RULES
+    LATER_RULES,
+    /** A read named a height that this validator does not hold. */
+    HEIGHT_GONE
   }
 
   /** A name that stays the same across releases. */
