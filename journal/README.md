@@ -89,6 +89,7 @@
 
 - [One review, and defaults that spend nothing unnamed](one-review.md)
 - [Witnesses are drawn by lot](witnesses-by-lot.md)
+- [Held heights: all pages of a read from one state](held-heights.md)
 - [Settling the promises](settling-the-promises.md)
 - [One round trip, and whom to ask next](client-failover.md)
 - [Pages of history from several validators](pages-from-several.md)

@@ -370,6 +370,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One validator fills a TypeScript backend's memory, by never ending its answers](liar-keeps-batches-open.md) | `clients/liar-keeps-batches-open` | [`bounds.test.ts`](../../clients/typescript/test/bounds.test.ts) |
 | [One liar lowers the height of an agreed answer to 1](liar-lowers-an-agreed-height.md) | `t-core-lib/lead-height` | [`OneValidatorsWordTest.anAgreedHeightLiesBetweenHonestOnes`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`tally.test.ts`](../../clients/typescript/test/tally.test.ts) |
 | [One liar set the height of a page of state below the least that was asked for](liar-lowers-state-height.md) | `apps/liar-sets-state-height` | [`OneValidatorsWordTest.norLowerItPastTheLeastThatWasAskedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [Sums over pages were wrong under writes, and `?height=` was ignored](pages-of-different-heights.md) | none | [`PagesTest`](../../tools/cli/src/test/java/tollgate/cli/user/PagesTest.java) |
 | [One liar makes all honest validators ignore one another, and receipts stop for 11 s](liar-makes-honest-ignore-each-other.md) | `consensus/liar-makes-honest-ignore-each-other` | [`HostileTest.falseSumsThatARelayPassesOnCostItNoPeer`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [One liar could make a reader miss receipts that few validators keep](liar-passes-a-crowded-archive.md) | none | [`HistoryTest.aLiarLeadsNoReaderPastAnArchiveThatIsCrowded`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar made TypeScript say that a payment would not run, and it then ran](liar-says-it-will-not-run.md) | `exchange4/liar-says-it-will-not-run` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "no reason lets one validator say that a payment will not run" |

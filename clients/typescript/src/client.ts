@@ -21,6 +21,17 @@ import { cutReader, feed } from "./feed.js";
 import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
 import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
+import {
+  admits,
+  gone,
+  type Held,
+  isGone,
+  type PageHeight,
+  parametersOf,
+  splitCursor,
+  type When,
+  whenOf,
+} from "./heights.js";
 import { inquire, type Read } from "./inquiry.js";
 import { TOKEN } from "./items.js";
 import type { Json } from "./json.js";
@@ -61,6 +72,9 @@ import { toAddress } from "./text.js";
 import { bind, type Service } from "./typed-service.js";
 import { Waits } from "./waits.js";
 
+const ROWS_MAX = 1000;
+const HOLDS_MAX = 3;
+const HOLD_WAIT_MS = 10_000;
 /**
  * A short receipt's two pairings take longer than a cut. With more submissions open than this they
  * would queue, so the full form is then the quicker.
@@ -334,13 +348,13 @@ export class Client {
 
   /**
    * A page of a purse's accounts, each proved. Enough validators list the same assets. While
-   * there are `more`, pass the last one's as `after`.
+   * there are `more`, pass the last one's as `after`, and give all pages a held `height`.
    */
   async assets(
     address: Hash,
-    { after = TOKEN, minHeight = 0 } = {},
+    { after = TOKEN, ...at }: PageHeight & { readonly after?: Hash } = {},
   ): Promise<Certified<AssetBalances>> {
-    const ask = this.#accounts(address, `after=${checkHash(after)}`, minHeight);
+    const ask = this.#accounts(address, `after=${checkHash(after)}`, whenOf(at, after === TOKEN));
     const gistOf = ({ accounts, more }: Certified<AssetBalances>) =>
       [more, ...accounts.map(({ asset }) => asset)].join();
     await this.#present.recent();
@@ -348,14 +362,14 @@ export class Client {
   }
 
   /** An asset's name, issuer and supply, as enough validators give them. */
-  async asset(id: Hash, minHeight = 0): Promise<Asset> {
-    const path = `/v1/assets/${checkHash(id)}?minHeight=${minHeight}`;
+  async asset(id: Hash, when: When = 0): Promise<Asset> {
+    const path = `/v1/assets/${checkHash(id)}?${parametersOf(when)}`;
     return this.#borneOut(async (peer, signal) => {
       const asset = readAsset(
         parseJson(await peer.fetch({ path, accept: "application/json" }, signal)),
       );
       demand(
-        asset.id === id && asset.height >= minHeight,
+        asset.id === id && admits(when, asset.height),
         "it is not the asset that was asked for",
       );
       return asset;
@@ -418,18 +432,66 @@ export class Client {
     return isId ? found : ofPin(contract, found);
   }
 
-  /** A page of the state of the contract that publishes a name, as enough validators give it. */
-  async state(name: Name, query: StateQuery = {}): Promise<ContractState> {
+  /**
+   * Has the validators hold a height, no older than the present, so that any number of reads can
+   * come from it. They let it go a minute after its last use, or sooner if they must. The error's
+   * reason is then `height-gone`, and the reader starts again.
+   */
+  async hold(minHeight = 0): Promise<Held> {
     const request = {
-      path: `${pathOf(name)}/state?${queryText(query)}`,
+      path: `/v1/holds?minHeight=${minHeight}`,
       accept: "application/json",
+      body: new Uint8Array(),
     };
-    const found = await this.#borneOut(async (peer, signal) => {
-      const state = readState(parseJson(await peer.fetch(request, signal)));
-      demand(state.height >= (query.minHeight ?? 0), "the state is older than was asked for");
-      return state;
-    });
-    return ofPin(name, found);
+    const ask = async (peer: Peer, signal: AbortSignal): Promise<Held> => {
+      const answer = await peer.fetch(request, signal).catch((thrown: unknown) => {
+        const isOld = thrown instanceof ApiError && thrown.code === "no-such-path";
+        throw isOld ? gone("validators hold no heights before release 0.8.0") : thrown;
+      });
+      const height = parseJson(answer).get("height").nat();
+      demand(height >= minHeight, "the height is older than was asked for");
+      return { height };
+    };
+    await this.#present.recent();
+    // All are told, so that any can stand in for one that fails later.
+    const signal = AbortSignal.timeout(HOLD_WAIT_MS);
+    const witnesses = this.#roster.peers.filter((peer) => this.#roster.isWitness(peer));
+    const told = new Map(witnesses.map((peer) => [peer, ask(peer, signal)]));
+    void Promise.allSettled(told.values());
+    const heard: Read<Held> = (peer, again) => {
+      const first = told.get(peer);
+      told.delete(peer);
+      return first ?? ask(peer, again);
+    };
+    return this.#read(heard, new Agreement(this.#roster.sample(), (it) => String(it.height)));
+  }
+
+  /** Runs some reads at a held height. If that goes, it starts them again, a few times. */
+  async atOneHeight<T>(reads: (held: Held) => Promise<T>, minHeight = 0): Promise<T> {
+    for (let tries = 1; ; tries++) {
+      try {
+        return await reads(await this.hold(minHeight));
+      } catch (thrown) {
+        if (!isGone(thrown) || tries === HOLDS_MAX) throw thrown;
+      }
+    }
+  }
+
+  /**
+   * A page of the state of the contract that publishes a name, as enough validators give it. If
+   * more pages follow, its height is held, and the cursor leads to the rest of it.
+   */
+  async state(name: Name, query: StateQuery = {}): Promise<ContractState> {
+    const from = query.cursor === undefined ? undefined : splitCursor(query.cursor);
+    const when = whenOf({ ...query, height: from?.height ?? query.height }, true);
+    const page = await this.#statePage(name, { ...query, cursor: from?.place }, when);
+    if (page.cursor === undefined || from !== undefined || query.height !== undefined) return page;
+    try {
+      return await this.atOneHeight((held) => this.#statePage(name, query, held), page.height);
+    } catch (thrown) {
+      if (isGone(thrown)) return page;
+      throw thrown;
+    }
   }
 
   /**
@@ -440,22 +502,51 @@ export class Client {
     service: Name,
     view: string,
     values: readonly Data[] = [],
-    minHeight = 0,
+    when: When = 0,
   ): Promise<ServiceAnswer<Data>> {
-    return this.#query(service, forView(view, values), minHeight);
+    return this.#query(service, forView(view, values), when);
   }
 
   /** All of a service's cells, at one height. */
   async cells(
     service: Name,
-    minHeight = 0,
+    when: When = 0,
   ): Promise<ServiceAnswer<Readonly<Record<string, Data>>>> {
-    return this.#query(service, forCells, minHeight);
+    return this.#query(service, forCells, when);
   }
 
   /** A page of a service's table, in the order of its keys. */
   async rows(service: Name, table: string, query: RowsQuery = {}): Promise<ServiceAnswer<Row[]>> {
-    return this.#query(service, forRows(table, query), query.minHeight ?? 0);
+    return this.#query(
+      service,
+      forRows(table, query),
+      whenOf(query, (query.after ?? null) === null),
+    );
+  }
+
+  /** All the rows of a table, or those whose keys begin with some fields, as of one height. */
+  async allRows(
+    service: Name,
+    table: string,
+    query: Omit<RowsQuery, "after" | "limit"> = {},
+  ): Promise<ServiceAnswer<Row[]>> {
+    const first = await this.rows(service, table, { ...query, limit: ROWS_MAX });
+    if (first.more && typeof query.height !== "number") {
+      const { under } = query;
+      return this.atOneHeight(
+        (held) => this.allRows(service, table, { under, ...held }),
+        first.height,
+      );
+    }
+    const rows = [...first.value];
+    for (let page = first; page.more; rows.push(...page.value)) {
+      page = await this.rows(service, table, {
+        ...query,
+        limit: ROWS_MAX,
+        after: rows.at(-1)?.[0],
+      });
+    }
+    return { ...first, value: rows, more: false };
   }
 
   /**
@@ -472,17 +563,31 @@ export class Client {
     return this.#followers.follow(subject, new Leg(String(after), true), signal);
   }
 
-  #accounts(address: Hash, query: string, minHeight: number): Read<Certified<AssetBalances>> {
-    const path = `${pathOf(address)}/assets?minHeight=${minHeight}&${query}`;
+  async #statePage(name: Name, query: StateQuery, when: When): Promise<ContractState> {
+    const request = {
+      path: `${pathOf(name)}/state?${queryText(query, when)}`,
+      accept: "application/json",
+    };
+    const found = await this.#borneOut(async (peer, signal) => {
+      const state = readState(parseJson(await peer.fetch(request, signal)));
+      demand(admits(when, state.height), "the state is older than was asked for");
+      return state;
+    });
+    const cursor = found.cursor === undefined ? undefined : `${found.height}.${found.cursor}`;
+    return ofPin(name, { ...found, cursor });
+  }
+
+  #accounts(address: Hash, query: string, when: When): Read<Certified<AssetBalances>> {
+    const path = `${pathOf(address)}/assets?${parametersOf(when)}&${query}`;
     return async (peer, signal) => {
       const page = verifyAssets(await peer.fetch({ path }, signal), this.#committee);
       demand(
-        page.height >= minHeight &&
+        admits(when, page.height) &&
           page.accounts.every((it) => it.address === toAddress(address)) &&
           (!page.more || page.accounts.length === ASSETS_MAX),
         "the accounts are not those that were asked for",
       );
-      demandRecent("balance", page.timeMs);
+      if (typeof when === "number") demandRecent("balance", page.timeMs);
       return page;
     };
   }
@@ -496,19 +601,15 @@ export class Client {
     );
   }
 
-  async #query<T>(
-    service: Name,
-    question: Question<T>,
-    minHeight: number,
-  ): Promise<ServiceAnswer<T>> {
+  async #query<T>(service: Name, question: Question<T>, when: When): Promise<ServiceAnswer<T>> {
     const request = {
-      path: `${pathOf(service)}/query?minHeight=${minHeight}`,
+      path: `${pathOf(service)}/query?${parametersOf(when)}`,
       accept: "application/json",
       body: new TextEncoder().encode(JSON.stringify(question.body)),
     };
     const found = await this.#borneOut(async (peer, signal) => {
       const answer = readAnswer(parseJson(await peer.fetch(request, signal)), question);
-      demand(answer.height >= minHeight, "the answer is older than was asked for");
+      demand(admits(when, answer.height), "the answer is older than was asked for");
       return answer;
     });
     return ofPin(service, found);

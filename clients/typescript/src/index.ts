@@ -16,6 +16,7 @@ export { Committee } from "./committee.js";
 export { address, type Data } from "./data.js";
 export { Deployment, type Import, type Intent, type Name, type Window } from "./deployment.js";
 export type { News, Subject } from "./events.js";
+export type { Held, PageHeight, When } from "./heights.js";
 export type { History } from "./history.js";
 export { type PublicKey, type Signer, SigningKey } from "./key.js";
 export { type AssetFlow, type Item, itemsOf, TOKEN } from "./items.js";

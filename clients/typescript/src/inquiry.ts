@@ -1,5 +1,6 @@
 import { type Denial, Denials } from "./denials.js";
 import { Itinerary, type Timing } from "./failover.js";
+import { isGone } from "./heights.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
@@ -64,6 +65,8 @@ class Inquiry<T> {
   readonly #witnesses = new Set<string>();
   readonly #denials = new Denials();
   readonly #prunings = new Denials();
+  /** That some lack a held height says nothing of the others, so all are asked. */
+  readonly #releases = new Denials();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
   /** One false answer may be a proxy's doing, so each of these has had a second chance. */
@@ -166,6 +169,7 @@ class Inquiry<T> {
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
       isSearchOver ||
+      (this.#isReleased && this.#retries >= SEARCH_RETRIES) ||
       this.#isDenied ||
       haveTheFewAnswered;
     if ((this.#open.size === 0 && isVain) || (this.#awaited.size === 0 && willDo)) {
@@ -239,6 +243,10 @@ class Inquiry<T> {
     this.roster.hear(problem, peer);
     this.#unheard.set(peer, problem.needsArchive ? "pruned" : problem.code);
     const { identity } = peer;
+    if (isGone(problem)) {
+      this.#releases.hear(identity, problem);
+      return;
+    }
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && this.roster.isWitness(peer);
     const isFalse = problem.code === "false-answer";
@@ -266,6 +274,12 @@ class Inquiry<T> {
       this.question.isProved === true &&
       (this.#unheard.size < this.roster.peers.length || this.#open.size > 0)
     );
+  }
+
+  /** Whether too few may be left who hold the height. One liar's word does not show that. */
+  get #isReleased(): boolean {
+    const { witnessesMin, peers } = this.roster;
+    return this.#releases.count >= Math.min(witnessesMin, peers.length - witnessesMin + 1);
   }
 
   get #isDenied(): boolean {
@@ -298,6 +312,7 @@ class Inquiry<T> {
       return new ApiError("not-ready", message, "unconfirmed");
     }
     if (lack) return lack;
+    if (this.#releases.commonest) return this.#releases.commonest.problem;
     return this.#witnesses.size === 0 && denial === undefined
       ? this.#setback
       : new ApiError("not-ready", "too few validators bear out the answer", "unconfirmed");

@@ -1,5 +1,6 @@
 import { demand, type Hash } from "./codec.js";
 import type { Data } from "./data.js";
+import type { PageHeight } from "./heights.js";
 import type { Json } from "./json.js";
 import { readValue, toJson } from "./state.js";
 
@@ -15,15 +16,13 @@ export interface ServiceAnswer<T> {
 
 export type Row = readonly [key: Data, value: Data];
 
-export interface RowsQuery {
+export interface RowsQuery extends PageHeight {
   /** The whole key, or the first fields of one that is a tuple. */
   readonly under?: readonly Data[];
-  /** The last key of the page before. */
+  /** The last key of the page before. It needs a `height`. */
   readonly after?: Data;
   /** Up to 1,000. */
   readonly limit?: number;
-  /** A receipt's height, to see its effects. */
-  readonly minHeight?: number;
 }
 
 /** A request's body, and how to read the value in its answer. */

@@ -1,6 +1,7 @@
 import { hex } from "@scure/base";
 import { demand, type Hash, MalformedError } from "./codec.js";
 import { type Data, DEPTH_MAX } from "./data.js";
+import { type PageHeight, parametersOf, type When } from "./heights.js";
 import type { Json } from "./json.js";
 
 /** More than a full page has, with the heaviest message at its end. */
@@ -13,17 +14,15 @@ interface Budget {
 /** Data, a stack of tokens, or the text of a value with a name or a process in it. */
 export type Field = Data | { readonly tokens: bigint } | { readonly printed: string };
 
-export interface StateQuery {
+export interface StateQuery extends PageHeight {
   /** As the contract's source spells it, in its outermost `new`. */
   readonly channel?: string;
   /** Only the messages whose first field is this. */
   readonly key?: Data;
-  /** That of the page before. */
+  /** That of the page before, whose height it carries. */
   readonly cursor?: string;
   /** Up to 200. */
   readonly limit?: number;
-  /** A receipt's height, to see its effects. */
-  readonly minHeight?: number;
 }
 
 /** A page of the messages that wait on a contract's names, oldest first. It has no proof. */
@@ -36,10 +35,16 @@ export interface ContractState {
   readonly cursor?: string;
 }
 
-export function queryText({ key, ...plain }: StateQuery): string {
-  const given = { ...plain, key: key === undefined ? key : JSON.stringify(toJson(key)) };
+export function queryText({ channel, key, cursor, limit }: StateQuery, when: When): string {
+  const given = {
+    channel,
+    cursor,
+    limit,
+    key: key === undefined ? key : JSON.stringify(toJson(key)),
+  };
   return Object.entries(given)
     .flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`))
+    .concat(parametersOf(when))
     .join("&");
 }
 

@@ -1,9 +1,10 @@
 import { type Bindings, demandFit, type MethodShape, type TableShape } from "./bindings.js";
 import type { Client } from "./client.js";
 import type { Import } from "./deployment.js";
+import type { PageHeight, When } from "./heights.js";
 import { Method, type MethodCall, type Offer } from "./method.js";
 import type { Call } from "./program.js";
-import type { ServiceAnswer } from "./service.js";
+import type { Row, RowsQuery, ServiceAnswer } from "./service.js";
 import {
   type Arguments,
   type Columns,
@@ -22,30 +23,30 @@ export interface CallOptions extends Omit<MethodCall, "arguments" | "purses"> {
   readonly purses?: Partial<Record<"payer" | "wallet", NonNullable<Call["purses"]>[string]>>;
 }
 
-export interface TableQuery<Key> {
+export interface TableQuery<Key> extends PageHeight {
   /** The whole key, or the first columns of one that is a tuple. */
   readonly under?: Prefix<Key>;
-  /** The last key of the page before. */
+  /** The last key of the page before. It needs a `height`. */
   readonly after?: Input<Key>;
   /** Up to 1,000. */
   readonly limit?: number;
-  readonly minHeight?: number;
 }
 
+type Rows<T extends TableShape> = ServiceAnswer<
+  { readonly key: Output<T["key"]>; readonly row: Output<T["row"]> }[]
+>;
+
 export interface Table<T extends TableShape> {
-  /** A page, in the order of the keys. Go on while it has `more`. */
-  rows(
-    query?: TableQuery<T["key"]>,
-  ): Promise<ServiceAnswer<{ readonly key: Output<T["key"]>; readonly row: Output<T["row"]> }[]>>;
-  get(
-    key: Input<T["key"]>,
-    minHeight?: number,
-  ): Promise<ServiceAnswer<Output<T["row"]> | undefined>>;
+  /** All rows as of one height, in the order of the keys. */
+  all(query?: Omit<TableQuery<T["key"]>, "after" | "limit">): Promise<Rows<T>>;
+  /** A page of them. */
+  rows(query?: TableQuery<T["key"]>): Promise<Rows<T>>;
+  get(key: Input<T["key"]>, when?: When): Promise<ServiceAnswer<Output<T["row"]> | undefined>>;
 }
 
 type ViewArguments<C extends Columns> = C extends readonly []
-  ? [values?: Arguments<C>, minHeight?: number]
-  : [values: Arguments<C>, minHeight?: number];
+  ? [values?: Arguments<C>, when?: When]
+  : [values: Arguments<C>, when?: When];
 
 /** One live service, by its source's names. Pass a receipt's height as `minHeight` to see its effects. */
 export interface Service<B extends Bindings> {
@@ -66,7 +67,7 @@ export interface Service<B extends Bindings> {
   };
   readonly tables: { readonly [T in keyof B["tables"]]: Table<B["tables"][T]> };
   cells(
-    minHeight?: number,
+    when?: When,
   ): Promise<ServiceAnswer<{ readonly [C in keyof B["cells"]]: Output<B["cells"][C]> }>>;
 }
 
@@ -95,31 +96,39 @@ export function bind<B extends Bindings>(
   }
 
   function view(label: string, { parameters, result }: MethodShape) {
-    return async (values: unknown = {}, minHeight?: number) =>
-      decoded(client.view(name, label, toFields(parameters, values, label), minHeight), (value) =>
+    return async (values: unknown = {}, when?: When) =>
+      decoded(client.view(name, label, toFields(parameters, values, label), when), (value) =>
         fromData(result, value),
       );
   }
 
   function table(label: string, { key, row }: TableShape) {
     type Query = Omit<TableQuery<never>, "under" | "after"> & { under?: unknown; after?: unknown };
-    const rows = async ({ under, after, ...rest }: Query = {}) => {
-      const query = {
-        ...rest,
-        ...(under !== undefined && { under: toPrefix(key, under, "under") }),
-        ...(after !== undefined && { after: toData(key, after, "after") }),
+    type Source = (query: RowsQuery) => Promise<ServiceAnswer<Row[]>>;
+    const readerOf =
+      (source: Source) =>
+      async ({ under, after, ...rest }: Query = {}) => {
+        const query = {
+          ...rest,
+          ...(under !== undefined && { under: toPrefix(key, under, "under") }),
+          ...(after !== undefined && { after: toData(key, after, "after") }),
+        };
+        return decoded(source(query), (page) =>
+          page.map((pair) => ({ key: fromData(key, pair[0]), row: fromData(row, pair[1]) })),
+        );
       };
-      return decoded(client.rows(name, label, query), (page) =>
-        page.map((pair) => ({ key: fromData(key, pair[0]), row: fromData(row, pair[1]) })),
-      );
-    };
-    const get = async (under: unknown, minHeight?: number) => {
+    const rows = readerOf((query) => client.rows(name, label, query));
+    const all = readerOf((query) => client.allRows(name, label, query));
+    const get = async (under: unknown, when?: When) => {
       // A part of a key would find some other row.
       toData(key, under, "key");
-      const page = await rows({ under, minHeight });
+      const page = await rows({
+        under,
+        ...(typeof when === "object" ? when : { minHeight: when }),
+      });
       return { ...page, value: page.value[0]?.row };
     };
-    return { rows, get };
+    return { all, rows, get };
   }
 
   return {
@@ -128,8 +137,8 @@ export function bind<B extends Bindings>(
     methods: mapValues(bindings.methods, method),
     views: mapValues(bindings.views, view),
     tables: mapValues(bindings.tables, table),
-    cells: (minHeight?: number) =>
-      decoded(client.cells(name, minHeight), (cells) =>
+    cells: (when?: When) =>
+      decoded(client.cells(name, when), (cells) =>
         mapValues(bindings.cells, (cell, shape) => fromData(shape, cells[cell])),
       ),
   } as Service<B>;

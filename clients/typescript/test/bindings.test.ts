@@ -107,11 +107,14 @@ test("a key that cannot be exported calls, with a sponsor's fuel, and lists its 
     assert.ok(outcome.kind === "executed");
     await net.reach(outcome.receipt.height);
   }
-  const first = await tables.bids.rows({ under: { bidder }, limit: 1 });
+  const held = await net.client.hold();
+  const first = await tables.bids.rows({ ...held, under: { bidder }, limit: 1 });
   const key7 = { bidder: formatAddress(bidder.address), load: 7n };
   assert.deepEqual(first.value, [{ key: key7, row: { note: "mine", bond: 0n } }]);
   assert.ok(first.more);
-  const rest = await tables.bids.rows({ under: { bidder }, after: key7 });
+  const rest = await tables.bids.rows({ ...held, under: { bidder }, after: key7 });
+  const all = await tables.bids.all({ under: { bidder } });
+  assert.deepEqual(all.value, [...first.value, ...rest.value]);
   assert.deepEqual([rest.value.map((each) => each.key.load), rest.more], [[8n], false]);
 
   const purses = { payer: bidder, wallet: bidder };

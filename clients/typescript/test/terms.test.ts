@@ -116,7 +116,7 @@ test("a service shows its terms, views, cells and rows, whatever one validator s
       message: /no such square/,
     });
     assert.deepEqual((await client.cells(squares)).value, { base: 7n });
-    const page = await client.rows(squares, "squares", { after: 1n, limit: 1 });
+    const page = await client.rows(squares, "squares", { after: 1n, limit: 1, height: "newest" });
     assert.deepEqual([page.value, page.more], [[[2n, 4n]], true]);
     const terms = await client.terms(squares);
     assert.deepEqual([terms.arguments, terms.uncheckedSource], [{ first: 7n }, source]);

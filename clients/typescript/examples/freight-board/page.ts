@@ -6,20 +6,13 @@ import {
   formatAddress,
   parseNetwork,
   Purse,
-  type ServiceAnswer,
   type TypedCall,
 } from "@tollgate/client";
 import bindings from "./board.bindings.js";
 import { Outbox } from "./outbox.js";
 import { ownKey } from "./own-key.js";
 
-interface Bid {
-  readonly load: bigint;
-  readonly carrier: `tg1${string}`;
-}
-
 const RETRY_MS = 1_000;
-const PAGE_ROWS = 1_000;
 const DOUBLE_CLICK_MS = 1_000;
 const controls = document.getElementById("controls") as HTMLFieldSetElement;
 
@@ -126,22 +119,12 @@ function onSubmit(id: string, build: (field: (name: string) => string) => TypedC
   };
 }
 
-async function allRows<Key, Row>(
-  read: (after?: Key) => Promise<ServiceAnswer<{ key: Key; row: Row }[]>>,
-) {
-  const pages = [await read()];
-  while (pages.at(-1)?.more) pages.push(await read(pages.at(-1)?.value.at(-1)?.key));
-  const height = Math.min(...pages.map((page) => page.height));
-  return { value: pages.flatMap((page) => page.value), height };
-}
-
 /** Shows each list, and returns a height whose changes all of them include. */
 async function refresh(minHeight: number): Promise<number> {
-  const page = { minHeight, limit: PAGE_ROWS };
   const [loads, bids, mine, purse] = await Promise.all([
-    allRows((after?: bigint) => tables.loads.rows({ ...page, after })),
-    allRows((after?: Bid) => tables.bids.rows({ ...page, after })),
-    allRows((after?: Bid) => tables.bidsBy.rows({ ...page, after, under: { carrier: me } })),
+    tables.loads.all({ minHeight }),
+    tables.bids.all({ minHeight }),
+    tables.bidsBy.all({ minHeight, under: { carrier: me } }),
     client.assetBalance(me, dollar, minHeight),
   ]);
   const listed = loads.value.map(({ key: load, row }) => {

@@ -5,18 +5,23 @@ import static tollgate.client.Callbacks.apart;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import tollgate.client.http.Clock;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.AssetAccount;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
@@ -29,6 +34,7 @@ import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.schema.Terms;
@@ -40,6 +46,8 @@ import tollgate.schema.Terms;
 public final class Client implements AutoCloseable {
   /** The longest that a validator waits for something to say. */
   public static final long WAIT_MS_MAX = 60_000;
+
+  private static final int HOLDS_MAX = 3;
 
   private final NetworkFile network;
   private final Transport transport;
@@ -177,25 +185,16 @@ public final class Client implements AutoCloseable {
   /**
    * A page of a purse's accounts, each proved. Enough validators list the same assets.
    *
-   * @param after {@link Hash#ZERO}, or the last asset of the page before
+   * @param after {@link Hash#ZERO}. Later pages are for {@link #hold}
    */
   public CompletableFuture<AssetBalances> assets(Hash address, Hash after, long minHeight) {
-    return readUntil(
-        validator -> validator.assets(address, after, minHeight),
-        new Agreement<>(
-            dispatch.sample(),
-            it -> List.of(it.more(), it.accounts().stream().map(AssetAccount::asset).toList()),
-            BinaryOperator.maxBy(Comparator.comparingLong(AssetBalances::height))));
+    requireFirstPage(after.equals(Hash.ZERO));
+    return atNewest(minHeight).assets(address, after);
   }
 
   /** An asset's name, issuer and supply, as enough validators give them. */
   public CompletableFuture<Asset> asset(Hash id, long minHeight) {
-    return readUntil(
-        validator -> validator.asset(id, minHeight),
-        Agreement.dated(
-            dispatch.sample(),
-            it -> List.of(it.identity(), it.supply(), it.held()),
-            it -> new Agreement.Moment(it.height())));
+    return atNewest(minHeight).asset(id);
   }
 
   /**
@@ -229,28 +228,103 @@ public final class Client implements AutoCloseable {
   /**
    * A page that enough validators give alike. Pass a receipt's height to see its effects. Its
    * height lies between two at which honest validators gave it, so the news can be followed from
-   * there.
+   * there. If more pages follow, that height is held, and the cursor leads to the rest of it.
    */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
-    return readUntil(
-        validator -> validator.state(query, minHeight),
-        Agreement.dated(
-            dispatch.sample(),
-            it -> List.of(it.deployment(), it.messages(), it.cursor()),
-            it -> new Agreement.Moment(it.height())));
+    Optional<PageCursor> from = query.cursor().map(PageCursor::parse);
+    return from.isPresent()
+        ? from.get().pages(this, minHeight).state(query)
+        : firstPage(minHeight, pages -> pages.state(query), page -> page.cursor().isPresent());
   }
 
   /**
    * A service's answer, as enough validators give it, with a height as for {@link #state}. If a
-   * view aborts, the problem has that as its reason, and the service's text.
+   * view aborts, the problem has that as its reason, and the service's text. A table's later pages
+   * are for {@link #rows} or {@link #hold}.
    */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
+    requireFirstPage(!(query instanceof ServiceQuery.Rows rows && rows.after().isPresent()));
+    return atNewest(minHeight).query(service, query);
+  }
+
+  /**
+   * All the rows of a table, or those whose keys begin with some fields, as of one height. The
+   * value lists pairs of key and row.
+   */
+  public CompletableFuture<ServiceAnswer> rows(
+      Name service, String table, List<Data> under, long minHeight) {
+    var first = new ServiceQuery.Rows(table, under, Optional.empty(), ServiceQuery.Rows.MAX);
+    return query(service, first, minHeight)
+        .thenCompose(
+            page ->
+                page.more()
+                    ? atOneHeight(page.height(), pages -> pages.rows(service, table, under))
+                    : CompletableFuture.completedFuture(page));
+  }
+
+  /**
+   * Has the validators hold a height, no older than the present, so that any number of reads can
+   * come from it. They let it go a minute after its last use, or sooner if they must. The problem's
+   * reason is then {@link Problem#HEIGHT_GONE}, and the reader starts again.
+   */
+  public CompletableFuture<Pages> hold(long minHeight) {
+    // All are told, so that any can stand in for one that fails later.
+    Map<ValidatorApi, CompletableFuture<Long>> told = new ConcurrentHashMap<>();
+    dispatch.witnesses().forEach(it -> told.put(it.api(), it.api().hold(minHeight)));
     return readUntil(
-        validator -> validator.query(service, query, minHeight),
-        Agreement.dated(
-            dispatch.sample(),
-            it -> List.of(it.deployment(), it.value(), it.more()),
-            it -> new Agreement.Moment(it.height())));
+            validator ->
+                Optional.ofNullable(told.remove(validator))
+                    .orElseGet(() -> validator.hold(minHeight)),
+            Agreement.dated(dispatch.sample(), Function.identity(), Agreement.Moment::new))
+        .thenApply(this::at);
+  }
+
+  /** Reads at a height that was held before, perhaps by another process. */
+  public Pages at(long heldHeight) {
+    return new Pages(this, Heights.only(heldHeight));
+  }
+
+  /** Reads each page at its own height. They suit a range of keys, and must not be added up. */
+  public Pages atNewest(long minHeight) {
+    return new Pages(this, Heights.from(minHeight));
+  }
+
+  /** Runs some reads at a held height. If that goes, it starts them again, a few times. */
+  public <T> CompletableFuture<T> atOneHeight(
+      long minHeight, Function<Pages, CompletableFuture<T>> reads) {
+    CompletableFuture<T> tries = hold(minHeight).thenCompose(reads);
+    for (int i = 1; i < HOLDS_MAX; i++) {
+      tries = ifGone(tries, () -> hold(minHeight).thenCompose(reads));
+    }
+    return tries;
+  }
+
+  /** A first page, whose height is held if more pages follow and the validators can hold one. */
+  public <T> CompletableFuture<T> firstPage(
+      long minHeight, Function<Pages, CompletableFuture<T>> read, Predicate<T> hasMore) {
+    return read.apply(atNewest(minHeight))
+        .thenCompose(
+            page -> {
+              CompletableFuture<T> unheld = CompletableFuture.completedFuture(page);
+              return hasMore.test(page)
+                  ? ifGone(atOneHeight(minHeight, read), () -> unheld)
+                  : unheld;
+            });
+  }
+
+  private static <T> CompletableFuture<T> ifGone(
+      CompletableFuture<T> read, Supplier<CompletableFuture<T>> otherwise) {
+    return read.exceptionallyCompose(
+        thrown ->
+            Heights.isGone(thrown) ? otherwise.get() : CompletableFuture.failedFuture(thrown));
+  }
+
+  private static void requireFirstPage(boolean isFirst) {
+    if (!isFirst) {
+      throw new IllegalArgumentException(
+          "a later page would come from another height than the first. Read all pages through"
+              + " hold(), or use atNewest() for a page that stands alone");
+    }
   }
 
   /** See {@link ValidatorApi#dryRun}. Enough validators must foretell the same. */
@@ -359,7 +433,7 @@ public final class Client implements AutoCloseable {
     return dispatch;
   }
 
-  private <T> CompletableFuture<T> readUntil(
+  <T> CompletableFuture<T> readUntil(
       Function<ValidatorApi, CompletableFuture<T>> question, Agreement<T> agreement) {
     return apart(
         dispatch

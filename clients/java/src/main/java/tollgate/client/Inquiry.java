@@ -69,6 +69,10 @@ final class Inquiry<T> implements Dispatch.Job {
   private final Set<PublicKey> witnesses = new HashSet<>();
   private final Denials denials = new Denials();
   private final Denials prunings = new Denials();
+
+  /** That some lack a held height says nothing of the others, so all are asked. */
+  private final Denials releases = new Denials();
+
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
 
@@ -148,6 +152,7 @@ final class Inquiry<T> implements Dispatch.Job {
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
             || isSearchOver
+            || (isReleased() && retries >= SEARCH_RETRIES)
             || isDenied()
             || haveTheFewAnswered;
     // A slow validator may be the true archive, so it is waited for unless it has already failed.
@@ -250,6 +255,10 @@ final class Inquiry<T> implements Dispatch.Job {
       return;
     }
     unheard.put(peer, problem.needsArchive() ? ErrorCode.PRUNED : problem.code());
+    if (problem.reason().equals(Problem.HEIGHT_GONE)) {
+      releases.hear(peer.identity(), problem);
+      return;
+    }
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
@@ -277,6 +286,11 @@ final class Inquiry<T> implements Dispatch.Job {
     } else if (isOwnFault && setback.code() == ErrorCode.UNREACHABLE) {
       setback = problem;
     }
+  }
+
+  /** Whether too few may be left who hold the height. One liar's word does not show that. */
+  private boolean isReleased() {
+    return releases.count() >= enough() || releases.count() > dispatch.usableCount() - enough();
   }
 
   private boolean isDenied() {
@@ -359,6 +373,7 @@ final class Inquiry<T> implements Dispatch.Job {
         .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && isHarmless))
         .map(Denials.Denial::problem)
         .or(() -> lack.map(it -> mayBeKept() ? CROWDED_OUT : it.problem()))
+        .or(() -> releases.commonest().map(Denials.Denial::problem))
         .orElse(witnesses.isEmpty() && denials.count() == 0 ? setback : UNCONFIRMED);
   }
 }

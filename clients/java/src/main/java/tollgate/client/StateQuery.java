@@ -37,10 +37,10 @@ public record StateQuery(
     return new StateQuery(name, channel, key, Optional.of(value), limit);
   }
 
-  String target(long minHeight) {
+  String target(Heights heights) {
     return Subject.name(name).path()
-        + "/state?minHeight="
-        + minHeight
+        + "/state?"
+        + heights.parameters()
         + "&limit="
         + limit
         + parameter("channel", channel)

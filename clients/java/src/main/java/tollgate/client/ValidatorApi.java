@@ -235,21 +235,25 @@ public final class ValidatorApi {
 
   /** A purse's one account in an asset other than the token, which may be empty. */
   public CompletableFuture<AssetBalances> balance(Hash address, Hash asset, long minHeight) {
-    return accounts(address, "&asset=" + asset, minHeight, List.of(asset)::equals);
+    return accounts(address, "&asset=" + asset, Heights.from(minHeight), List.of(asset)::equals);
   }
 
   /** A page of a purse's accounts. The first comes after {@link Hash#ZERO}. */
   public CompletableFuture<AssetBalances> assets(Hash address, Hash after, long minHeight) {
+    return assets(address, after, Heights.from(minHeight));
+  }
+
+  CompletableFuture<AssetBalances> assets(Hash address, Hash after, Heights heights) {
     return accounts(
         address,
         "&after=" + after,
-        minHeight,
+        heights,
         ids -> ids.equals(List.copyOf(new TreeSet<>(ids).tailSet(after, false))));
   }
 
   private CompletableFuture<AssetBalances> accounts(
-      Hash address, String query, long minHeight, Predicate<List<Hash>> areAsked) {
-    Call call = Call.get(Subject.purse(address).path() + "/assets?minHeight=" + minHeight + query);
+      Hash address, String query, Heights heights, Predicate<List<Hash>> areAsked) {
+    Call call = Call.get(Subject.purse(address).path() + "/assets?" + heights.parameters() + query);
     return certified(
         binary(call, 0, AssetBalances::decode),
         claim -> {
@@ -258,19 +262,25 @@ public final class ValidatorApi {
               areAsked.test(claim.accounts().stream().map(AssetAccount::asset).toList())
                   && claim.accounts().stream().allMatch(it -> it.purse().equals(address))
                   && (!claim.more() || claim.proofs().size() == AssetBalances.ASSETS_MAX)
-                  && claim.height() >= minHeight
+                  && heights.admit(claim.height())
                   && claim.areIncluded());
           CertifiedCheckpoint certified = verified(claim.certified());
-          recent(certified.checkpoint(), "balance");
+          if (!heights.isExact()) {
+            recent(certified.checkpoint(), "balance");
+          }
           return new AssetBalances(claim.proofs(), claim.more(), certified);
         });
   }
 
   /** Its name and its deployment hash to the id. The rest is this validator's word. */
   public CompletableFuture<Asset> asset(Hash id, long minHeight) {
-    return json(Call.get(Subject.asset(id).path() + "?minHeight=" + minHeight))
+    return asset(id, Heights.from(minHeight));
+  }
+
+  CompletableFuture<Asset> asset(Hash id, Heights heights) {
+    return json(Call.get(Subject.asset(id).path() + "?" + heights.parameters()))
         .thenApply(Asset::fromJson)
-        .thenApply(it -> believe(it, it.id().equals(id) && it.height() >= minHeight));
+        .thenApply(it -> believe(it, it.id().equals(id) && heights.admit(it.height())));
   }
 
   public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
@@ -430,17 +440,38 @@ public final class ValidatorApi {
 
   /** A page of a contract's state, by this validator's word. */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
-    return json(Call.get(query.target(minHeight)))
+    return state(query, Heights.from(minHeight));
+  }
+
+  CompletableFuture<ContractState> state(StateQuery query, Heights heights) {
+    return json(Call.get(query.target(heights)))
         .thenApply(ContractState::fromJson)
-        .thenApply(state -> believe(state, state.height() >= minHeight));
+        .thenApply(state -> believe(state, heights.admit(state.height())));
   }
 
   /** A service's answer, by this validator's word. */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
-    String target = Subject.name(service).path() + "/query?minHeight=" + minHeight;
+    return query(service, query, Heights.from(minHeight));
+  }
+
+  CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, Heights heights) {
+    String target = Subject.name(service).path() + "/query?" + heights.parameters();
     return json(Call.post(target, Json.toBytes(query.toJson())))
         .thenApply(ServiceAnswer::fromJson)
-        .thenApply(answer -> believe(answer, answer.height() >= minHeight));
+        .thenApply(answer -> believe(answer, heights.admit(answer.height())));
+  }
+
+  /** Has it hold a height, and says which. */
+  CompletableFuture<Long> hold(long minHeight) {
+    return json(Call.post("/v1/holds?minHeight=" + minHeight, new byte[0]))
+        .thenApply(json -> json.get("height").nat())
+        .thenApply(height -> believe(height, height >= minHeight))
+        .exceptionallyCompose(
+            thrown ->
+                CompletableFuture.failedFuture(
+                    ApiException.problemOf(thrown).code() == ErrorCode.NO_SUCH_PATH
+                        ? Heights.gone("validators hold no heights before release 0.8.0")
+                        : thrown));
   }
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */

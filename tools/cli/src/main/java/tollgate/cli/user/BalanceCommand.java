@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Holdings;
+import tollgate.client.PageCursor;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.service.AssetAccount;
@@ -43,8 +45,8 @@ final class BalanceCommand implements Action {
 
   @Option(
       names = "--after",
-      paramLabel = "ID",
-      description = "List the assets that follow this one.")
+      paramLabel = "CURSOR",
+      description = "Go on with the assets from where an earlier call stopped, at the same height.")
   @Nullable String after;
 
   @Mixin Target target;
@@ -89,8 +91,16 @@ final class BalanceCommand implements Action {
       }
       Checkpoint at = balance.certified().checkpoint();
       if (asset == null && at.rules() >= AssetBalances.FIRST_RULES) {
-        Hash last = after == null ? Hash.ZERO : References.id(after);
-        AssetBalances assets = Session.await(session.client().assets(address, last, at.height()));
+        Paging paging =
+            Paging.of(
+                "--after", Optional.ofNullable(after), after == null ? at.height() : minHeight);
+        Hash last = paging.place().map(References::id).orElse(Hash.ZERO);
+        AssetBalances assets =
+            Session.await(
+                paging.read(session.client(), it -> it.assets(address, last), AssetBalances::more));
+        if (assets.more()) {
+          json.put("after", cursorAfter(assets));
+        }
         json.put("assets", assets.proofs().isEmpty() ? null : assets.toJson());
         lines.addAll(rows(assets, session));
       }
@@ -118,9 +128,13 @@ final class BalanceCommand implements Action {
       rows.add(row("asset", describe(account, AssetNames.shown(account.asset(), session))));
     }
     if (assets.more()) {
-      rows.add("For its other assets, add: --after " + assets.accounts().getLast().asset());
+      rows.add("For its other assets, add: --after " + cursorAfter(assets));
     }
     return rows;
+  }
+
+  private static String cursorAfter(AssetBalances page) {
+    return new PageCursor(page.height(), page.accounts().getLast().asset().toString()).toString();
   }
 
   private static String describe(AssetAccount account, String name) {

@@ -46,7 +46,10 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
   }
 
   ServiceAnswer ask(ServiceQuery query) {
-    ServiceAnswer answer = Session.await(session.client().query(name, query, minHeight));
+    return checked(Session.await(session.client().query(name, query, minHeight)));
+  }
+
+  ServiceAnswer checked(ServiceAnswer answer) {
     if (!answer.deployment().equals(found.deployment())) {
       throw Failure.of("replaced", "another service has just taken that name. Ask again");
     }

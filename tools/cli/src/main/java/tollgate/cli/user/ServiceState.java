@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.language.TypedArguments;
+import tollgate.client.PageCursor;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -62,13 +63,19 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
   }
 
   /** {@code key} has the text of each of a key's first fields. */
-  void showRows(String name, List<String> key, Optional<String> cursor, int limit)
-      throws IOException {
+  void showRows(String name, List<String> key, Paging paging, int limit) throws IOException {
     Service.Table table =
         LiveService.member("table", name, service.declared().tables(), Service.Table::name);
-    Optional<Data> after = cursor.map(it -> Decoder.whole(Bytes.fromHex(it).array(), Data::read));
+    Optional<Data> after =
+        paging.place().map(it -> Decoder.whole(Bytes.fromHex(it).array(), Data::read));
+    ServiceQuery query = new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit);
     ServiceAnswer answer =
-        service.ask(new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit));
+        service.checked(
+            Session.await(
+                paging.read(
+                    service.session().client(),
+                    it -> it.query(service.name(), query),
+                    ServiceAnswer::more)));
     StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
     List<List<Data>> rows = answer.value().children().stream().map(Data::children).toList();
     Function<Type, String> assetOf = assetNames();
@@ -80,7 +87,9 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
               + Shown.of(row.getLast(), table.value(), assetOf));
     }
     Optional<String> next =
-        answer.more() ? Optional.of(cursorAt(rows.getLast().getFirst())) : Optional.empty();
+        answer.more()
+            ? Optional.of(cursorAt(answer.height(), rows.getLast().getFirst()))
+            : Optional.empty();
     next.ifPresent(it -> lines.add(StateCommand.MORE + it));
     console.result(
         Json.object(
@@ -117,9 +126,9 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
     return fields;
   }
 
-  private static String cursorAt(Data key) {
+  private static String cursorAt(long height, Data key) {
     Encoder out = new Encoder();
     key.write(out);
-    return HexFormat.of().formatHex(out.toArray());
+    return new PageCursor(height, HexFormat.of().formatHex(out.toArray())).toString();
   }
 }

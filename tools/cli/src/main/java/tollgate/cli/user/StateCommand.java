@@ -51,7 +51,9 @@ final class StateCommand implements Action {
   @Option(names = "--limit", paramLabel = "N", description = "Default: 50.")
   int limit = 50;
 
-  @Option(names = "--cursor", description = "Go on from where an earlier call stopped.")
+  @Option(
+      names = "--cursor",
+      description = "Go on from where an earlier call stopped, at the same height.")
   @Nullable String cursor;
 
   @Option(names = "--min-height", paramLabel = "H", description = "Accept nothing older.")
@@ -68,7 +70,7 @@ final class StateCommand implements Action {
     }
     try (var _ = target) {
       if (table != null) {
-        service(console).showRows(table, key, Optional.ofNullable(cursor), limit);
+        service(console).showRows(table, key, paging(), limit);
         return OK;
       }
       Optional<ContractState> plain = messages();
@@ -82,6 +84,10 @@ final class StateCommand implements Action {
       }
     }
     return OK;
+  }
+
+  private Paging paging() {
+    return Paging.of("--cursor", Optional.ofNullable(cursor), minHeight);
   }
 
   private ServiceState service(Console console) throws IOException {
@@ -101,7 +107,10 @@ final class StateCommand implements Action {
             Optional.ofNullable(cursor),
             limit);
     try {
-      return Optional.of(target.session().client().state(query, minHeight).join());
+      return Optional.of(
+          paging()
+              .read(target.session().client(), it -> it.state(query), it -> it.cursor().isPresent())
+              .join());
     } catch (CompletionException e) {
       Problem problem = ApiException.problemOf(e);
       if (problem.reason().equals(Problem.IS_SERVICE)) {
