@@ -441,7 +441,7 @@ export class Client {
     const request = {
       path: `/v1/holds?minHeight=${minHeight}`,
       accept: "application/json",
-      body: new Uint8Array(),
+      body: new TextEncoder().encode("{}"),
     };
     const ask = async (peer: Peer, signal: AbortSignal): Promise<Held> => {
       const answer = await peer.fetch(request, signal).catch((thrown: unknown) => {

@@ -463,7 +463,7 @@ public final class ValidatorApi {
 
   /** Has it hold a height, and says which. */
   CompletableFuture<Long> hold(long minHeight) {
-    return json(Call.post("/v1/holds?minHeight=" + minHeight, new byte[0]))
+    return json(Call.post("/v1/holds?minHeight=" + minHeight, Json.toBytes(Json.object())))
         .thenApply(json -> json.get("height").nat())
         .thenApply(height -> believe(height, height >= minHeight))
         .exceptionallyCompose(

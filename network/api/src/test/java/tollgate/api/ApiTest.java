@@ -222,6 +222,11 @@ class ApiTest {
     }
     assertThat(api.post(path + "2/query", json("{'cells': []}")).error())
         .isEqualTo("404 no-contract");
+    long held = api.post("/v1/holds", json("{}")).json().get("height").nat();
+    Object cells = json("{'cells': []}");
+    assertThat(api.post(path + "/query?height=" + held, cells).json().get("height").nat())
+        .isEqualTo(held);
+    assertThat(api.post(path + "/query?height=0", cells).error()).isEqualTo("410 height-gone");
     assertThat(api.get(path + "/state").error()).isEqualTo("400 is-service");
     assertThat(api.get(path).json().get("program").get("service").get("cells").plain())
         .isEqualTo(json("[{'name': 'note', 'type': 'String<8>'}]"));
