@@ -13,6 +13,7 @@
 - [Blunt rules for plain contracts](blunt-rules.md)
 - [The language of services](services-language.md)
 - [The proof of a service](services-proof.md)
+- [A timer's `else` runs at once, or its source is refused](timers-and-the-end.md)
 
 ## The machine
 

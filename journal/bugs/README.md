@@ -21,7 +21,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
 | [Plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `smallOnesLeaveALargeOneItsRoom` and `longPlainOutputCostsMoreThanShort` are expected to fail. [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.deploymentsThatEachFitDoNotPassTheCapacityTogether`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `norDoLargeOnesInOneCut`, `aLargeOneWaitsForTheRoomOfAnotherThatIsRunning` and [`RandomHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/RandomHistoriesTest.java) pass |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [After a pause across the end, a timer that is late beside another can lose its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else` | [`ServiceEndTest.andThoughAnotherIsLateBesideIt`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail. `soItDoesThoughATimerCouldHaveMovedTheEnd` shows what is fixed |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
@@ -346,6 +345,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | [`RunbooksTest.aJoinerThatFirstFollowsAfterItsHandoverVotes`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A late timer renewed its service, but could not set itself again](late-renewal-cannot-set-its-next-timer.md) | `late-renewal-cannot-set-its-next-timer` | [`ServiceEndTest.aLateTimerThatRenewsItsServiceSetsItselfAgain`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
+| [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [`upgrade --withdraw` exits with 0 though the new code already runs](late-withdrawal-says-nothing.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |

@@ -1,18 +1,16 @@
-# After a pause across the end, a timer that is late beside another can lose its `else`
+# A timer got neither its turn nor its `else`
 
-- Ids: `late-timer-that-can-end-skips-its-else`
-- Status: open
+- Ids: `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else`
+- Status: fixed
 - Found by: a model tester
-- Test: [`ServiceEndTest.andThoughAnotherIsLateBesideIt`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail. `soItDoesThoughATimerCouldHaveMovedTheEnd` shows what is fixed
-- Exposed: under rules 7, a service with several timers due by its end, of which one can call `endAt` and one sets itself `at now() + x`
-- Meanwhile: pay what is left in `on end`
+- Test: [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java)
 
-**Seen.** A payroll set its next batch `at now() + 100`, paid the rest in the `else`, and had an `endAt` that never ran. After a pause across its end the payee had 1,000 of 5,000. Rules 6 paid all.
+**Seen.** A payroll called `endAt`, paid 1,000 a second, and paid the rest in its timer's `else`. The worker got 3,000 of 5,000. It was first seen after a pause across the end, but needs none.
 
-**Cause.** [The earlier fix](late-batch-timer-skips-its-else.md) set a timer for after an end that had passed, if any timer's code could move the end. None did, so it was dropped.
+**Cause.** Only a timer past the *latest* end took its `else`. One past an end that `endAt` had set was stored, and then dropped.
 
-**Fixed in part.** If a turn sets such a timer, and leaves the end in the past and no timer due by it, it is undone and runs again with the `else`.
+**Fix.** Under rules 8 a timer past an end that can no longer move takes its `else`, and so does any that `on end` sets. Where the end can still move, the prover refuses an `else` that does more than stop. [The decision](../timers-and-the-end.md) has the other options.
 
-**What remains.** While another timer is due, that one may yet renew the service. To take the `else` then would stop a lease that one timer pays and another renews, and to run the other first would break the timers' order.
+**What remains.** Bytes that were built earlier, with such an `else` and a method that calls `endAt`, [keep the flaw](old-bytes-keep-their-flaws.md). For them rules 7's repair stays: a turn that sets a timer, and leaves the end in the past and no timer due by it, is undone and runs again with the `else`.
 
-**Cost.** Such a turn does its work twice, and pays once.
+**Changed test.** `andThoughAnotherIsLateBesideIt` was expected to fail, and its source is now refused. `TimerElseTest` has that refusal, and two late timers under a fixed end.

@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Compilation;
 import tollgate.compiler.Diagnostic;
+import tollgate.compiler.DroppedTimers;
 import tollgate.compiler.ServiceCompiler;
 import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
@@ -49,17 +50,21 @@ final class ServiceProver implements ServiceImport.Resolver {
   }
 
   Attempt prove(String text) {
-    return attempt(ServiceCompiler.compile(text, this), text);
+    return attempt(ServiceCompiler.compile(text, this), text, List.of());
   }
 
   Attempt proveUpgrade(String text, List<Program> earlier) {
-    return attempt(ServiceCompiler.compileUpgrade(text, this, earlier), text);
+    return attempt(ServiceCompiler.compileUpgrade(text, this, earlier), text, earlier);
   }
 
-  private Attempt attempt(Compilation compilation, String text) {
+  /** An import's timers are not judged here, so that its users can still get their money out. */
+  private Attempt attempt(Compilation compilation, String text, List<Program> earlier) {
     return switch (compilation) {
       case Compilation.Failed failed -> unproved(failed.errors());
-      case Compilation.Compiled compiled -> checked(compiled, text);
+      case Compilation.Compiled compiled -> {
+        List<Diagnostic> dropped = DroppedTimers.in(compiled.program(), earlier);
+        yield dropped.isEmpty() ? checked(compiled, text) : unproved(dropped);
+      }
     };
   }
 

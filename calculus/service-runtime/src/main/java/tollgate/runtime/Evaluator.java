@@ -355,7 +355,7 @@ final class Evaluator {
     }
     step(term.at(), Prices.SCHEDULE);
     Stack fuel = term.fuel() == null ? null : stackAt(term.fuel());
-    String whyNot = new Timers(transaction, scope).set(term.method(), arguments, time, fuel);
+    String whyNot = new Timers(transaction, scope).set(term, arguments, time, fuel);
     return whyNot == null
         ? Value.Items.UNIT
         : fallBack(term.otherwise(), () -> new Fault(Fault.Reason.OUT_OF_RANGE, whyNot));

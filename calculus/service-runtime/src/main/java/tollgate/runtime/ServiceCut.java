@@ -81,6 +81,7 @@ public final class ServiceCut {
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
   private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
   private final Map<Hash, Boolean> movingEnds = new HashMap<>();
+  private final Map<Hash, Boolean> fixedEnds = new HashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -309,6 +310,12 @@ public final class ServiceCut {
   /** Likewise. */
   boolean timersMayMoveEnd(VerifiedProgram code) {
     return movingEnds.computeIfAbsent(code.hash(), _ -> TimedMethods.mayMoveEnd(code.program()));
+  }
+
+  /** Likewise. */
+  boolean fixesEndAtStart(VerifiedProgram code) {
+    return fixedEnds.computeIfAbsent(
+        code.hash(), _ -> TimedMethods.fixesEndAtStart(code.program()));
   }
 
   VerifiedProgram postman(Shape shape) {

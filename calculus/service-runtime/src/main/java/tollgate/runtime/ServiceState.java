@@ -147,10 +147,15 @@ final class ServiceState {
   void endAt(Value time) {
     long nowMs = transaction.cut.timeMs;
     boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
-    if (nowMs < storedEndMs || (sparesTimers && map.get(Layout.WINDING_UP_KEY) == null)) {
+    if (nowMs < storedEndMs || (sparesTimers && !isWindingUp())) {
       long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
       movedEndMs = OptionalLong.of(Functions.clamp(time, soonestMs, deployed.charter().latestMs()));
     }
+  }
+
+  /** Whether {@code on end} has begun. */
+  boolean isWindingUp() {
+    return map.get(Layout.WINDING_UP_KEY) != null;
   }
 
   /** Whether the end has come, and no timer is left that could move it. */

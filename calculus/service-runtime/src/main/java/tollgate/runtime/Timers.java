@@ -7,6 +7,8 @@ import tollgate.kernel.Limits;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.TimedMethods;
 import tollgate.machine.edition.Gate;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -18,12 +20,16 @@ record Timers(Transaction transaction, Scope scope) {
    */
   private static final Gate GO_BY_WHEN_THEY_WERE_SET = Gate.since(7);
 
+  /** Before, it was set and then dropped, and its {@code else} never ran. */
+  private static final Gate TAKE_THEIR_ELSE_PAST_A_FINAL_END = Gate.since(8);
+
   /**
    * Stores a call, or else changes nothing and returns why not.
    *
    * @param fuel what pays for it, unless the transaction does
    */
-  @Nullable String set(int method, Value[] arguments, Value time, @Nullable Stack fuel) {
+  @Nullable String set(Term.Schedule term, Value[] arguments, Value time, @Nullable Stack fuel) {
+    int method = term.method();
     Signature signature = scope.service().methods().get(method).signature();
     Deployed service = scope.state().deployed;
     scope.requireArguments(signature, arguments);
@@ -34,6 +40,9 @@ record Timers(Transaction transaction, Scope scope) {
     }
     long askedMs = Math.max(0, dueMs);
     long filedMs = filedMs(askedMs);
+    if (isSureToBeDropped(filedMs) && TimedMethods.goesOnIfUnset(term)) {
+      return "the service ends before this timer is due";
+    }
     Cost held = Prices.timer(signature);
     Hash payer = transaction.payer;
     if (fuel == null) {
@@ -60,6 +69,20 @@ record Timers(Transaction transaction, Scope scope) {
             filedMs, transaction.deployment, payer, held.steps(), held.room(), number, stored);
     scope.state().add(timer, askedMs);
     return null;
+  }
+
+  /** Where the end could still move, the compiler refuses an {@code else} that would be missed. */
+  private boolean isSureToBeDropped(long filedMs) {
+    ServiceCut cut = transaction.cut;
+    if (!cut.has(TAKE_THEIR_ELSE_PAST_A_FINAL_END)) {
+      return false;
+    }
+    ServiceState state = scope.state();
+    if (cut.timeMs >= state.endMs() && state.isWindingUp()) {
+      return true;
+    }
+    boolean isStarting = transaction.isSigned && transaction.deployment.equals(state.deployed.id());
+    return filedMs > state.endMs() && !isStarting && cut.fixesEndAtStart(state.deployed.program());
   }
 
   /**

@@ -246,14 +246,6 @@ class ServiceEndTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-timer-loses-its-else.md",
-      withExceptions = AssertionError.class)
-  void andThoughAnotherIsLateBesideIt() {
-    assertThat(elsesOfALatePayroll("batch() at 1_007_000; batch() at 1_008_000")).isEqualTo(2);
-  }
-
-  @Test
   void anElseThatRenewsTheServiceCanSetATimer() {
     String service =
         """
@@ -327,7 +319,7 @@ class ServiceEndTest {
 
   private static long eventsAfterAPause(String service, long resumedMs) {
     Exchange own = new Exchange(Budget.DEFAULT);
-    new ServiceStory(own).deploy("late", service);
+    new ServiceStory(own).deployAsOldBytes("late", service);
     own.nowMs = resumedMs;
     own.cut();
     own.runOut();

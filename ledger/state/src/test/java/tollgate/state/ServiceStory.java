@@ -11,8 +11,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.compiler.Compilation;
+import tollgate.compiler.ServiceCompiler;
 import tollgate.kernel.Data;
 import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Printer;
 import tollgate.protocol.Import;
@@ -66,6 +70,16 @@ final class ServiceStory {
 
   Published deploy(String label, String rest, Published... imports) {
     Published service = draft(label, rest, imports);
+    assertThat(run(service.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
+    return service;
+  }
+
+  /** Deploys what an earlier release built from a source whose timers the prover now refuses. */
+  Published deployAsOldBytes(String label, String rest) {
+    String source = sourceOf(label, rest);
+    Program bare = ((Compilation.Compiled) ServiceCompiler.compile(source, null)).program();
+    proved.put(source, Checker.check(ProgramCodec.encode(bare)).orThrow());
+    Published service = new Published(label, entry(0, source, List.copyOf(given.values())));
     assertThat(run(service.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
     return service;
   }

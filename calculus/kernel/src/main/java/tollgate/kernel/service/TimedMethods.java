@@ -53,9 +53,28 @@ public final class TimedMethods {
 
   /** Whether any of them may call {@code endAt}. */
   public static boolean mayMoveEnd(Program program) {
-    return reaching(program, term -> term instanceof Term.Apply it && it.op() == Primitive.END_AT)
-        .stream()
-        .anyMatch(in(program)::contains);
+    return movingEnd(program).stream().anyMatch(in(program)::contains);
+  }
+
+  /** Whether nothing can move the end once the service has been deployed. */
+  public static boolean fixesEndAtStart(Program program) {
+    return Objects.requireNonNull(program.service()).upgrading() == null
+        && movingEnd(program).isEmpty();
+  }
+
+  /** Whether it has an {@code else}, and one that does not simply abort. */
+  public static boolean goesOnIfUnset(Term.Schedule timer) {
+    return timer.otherwise() != null && !onlyAborts(timer.otherwise());
+  }
+
+  private static boolean onlyAborts(Term term) {
+    return term instanceof Term.Block(List<Term> terms)
+        ? terms.size() == 1 && onlyAborts(terms.getFirst())
+        : term instanceof Term.Abort;
+  }
+
+  private static Set<String> movingEnd(Program program) {
+    return reaching(program, term -> term instanceof Term.Apply it && it.op() == Primitive.END_AT);
   }
 
   static Set<String> needingCaller(Program program) {

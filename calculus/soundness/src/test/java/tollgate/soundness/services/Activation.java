@@ -17,7 +17,6 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
-import tollgate.kernel.service.TimedMethods;
 import tollgate.kernel.service.Type;
 import tollgate.soundness.services.Values.Coins;
 import tollgate.soundness.services.Values.Failure;
@@ -46,6 +45,10 @@ final class Activation {
   private final Map<RowId, Hash> depositors = new HashMap<>();
   private final Map<Model.Party, Long> newEnds = new HashMap<>();
   private Frame frame;
+
+  /** The service that this deploys, if any. */
+  private Model.Party starting;
+
   private long steps;
   private int events;
 
@@ -55,6 +58,7 @@ final class Activation {
   }
 
   Model.Effect run(Model.Party party, Routine routine, List<Object> arguments) {
+    starting = routine.equals(party.code().entry()) ? party : null;
     try {
       call(party, routine, arguments, null);
     } catch (Exit _) {
@@ -408,10 +412,14 @@ final class Activation {
             : dueMs > model.dueMs ? dueMs : Math.max(dueMs, presentMs);
     boolean mayRenew =
         (frame.party().endMs > endMs || model.dueMs < endMs)
-            && (filedMs <= endMs
-                || TimedMethods.mayMoveEnd(frame.party().call.instance().program().program()));
+            && (filedMs <= endMs || EndMoves.byATimer(frame.party().code()));
+    boolean isEndFinal =
+        !frame.party().equals(starting) && !EndMoves.afterStart(frame.party().code());
+    boolean neverFires = frame.party().isEnding || (isEndFinal && filedMs > frame.party().endMs);
+    boolean owesElse = timer.otherwise() != null && !isAbort(timer.otherwise());
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
+        || (neverFires && owesElse)
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
         || (timer.fuel() != null && !fits(Type.TOKENS, eval(timer.fuel())))
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
@@ -420,6 +428,13 @@ final class Activation {
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
     frame.party().timers.add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor));
     return Values.UNIT;
+  }
+
+  private static boolean isAbort(Term term) {
+    return term instanceof Term.Abort
+        || (term instanceof Term.Block it
+            && it.terms().size() == 1
+            && isAbort(it.terms().getFirst()));
   }
 
   private void requireFit(Routine routine, List<Object> arguments) {
