@@ -206,6 +206,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A validator whose config has `everyCut` never returns after missing a handover](everycut-validator-stranded.md) | none | [`MissedHandoverTest.aMemberMovesOnThoughItWouldRunEveryCutAsAFollower`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [`deploy` refused a total that fell by exactly what was paid out](exact-payout-refused.md) | none | [`LocksTest.anAmountThatIsWrittenTwiceIsStillWhatWasPaidOut`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
+| [A stranger ended a standing payment by filling the ledger](full-ledger-ends-a-standing-payment.md) | `full-ledger-ends-a-standing-payment` | [`FullLedgerTimersTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTimersTest.java) |
 | [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [Final deployments are deleted after two minutes, with room to spare](final-deployments-are-deleted.md) | none | [`LastCopyTest.aLateArchiveGetsEveryCutWhoseReceiptsAreKept`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [The explorer cuts a term's amount short, and hides upgrades](explorer-hides-terms.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |

@@ -19,7 +19,10 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
   /** A payer's backlog chose the branch of a send, and anyone can make another a timer's payer. */
   static final Gate KNOW_THEIR_CAUSE = Gate.since(7);
 
-  /** Leaves a message for the commit, or else changes nothing and returns why not. */
+  /**
+   * Leaves a message for the commit, or else changes nothing and returns why not. A crowd undoes
+   * the whole transaction instead, or strangers could choose the {@code else}.
+   */
   @Nullable Fault send(int name, Shape shape, Value[] fields) {
     List<Data> data = new ArrayList<>(fields.length);
     List<Hash> purses = new ArrayList<>(List.of(transaction.payer));
@@ -60,6 +63,9 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
         transaction.accounts.forward(stack.home(), stack.takeAll());
       }
       primitives.announce("sent", Value.of(letter.id()));
+    } else if (Transaction.comesOfACrowd(whyNot.reason())
+        && transaction.cut.has(Turn.OTHERS_CHOOSE_NO_BRANCH)) {
+      throw whyNot;
     }
     return whyNot;
   }

@@ -57,6 +57,9 @@ final class Transaction {
   /** Whether a stack has paid for a timer once the time of the end had come. */
   boolean hasSetLateTimer;
 
+  /** Whether it was undone because the end would drop those. */
+  boolean hasSetDoomedTimers;
+
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 
@@ -257,6 +260,15 @@ final class Transaction {
 
   boolean lackedRoom() {
     return !notices.isEmpty() && notices.getFirst().reason() == Fault.Reason.NO_ROOM;
+  }
+
+  boolean metACrowd() {
+    return !notices.isEmpty() && comesOfACrowd(notices.getFirst().reason());
+  }
+
+  /** Whether strangers can bring such a fault about. */
+  static boolean comesOfACrowd(Fault.Reason reason) {
+    return reason == Fault.Reason.NO_ROOM || reason == Fault.Reason.CROWDED;
   }
 
   /** Ends one that faulted with no trace but its work. */

@@ -27,7 +27,17 @@ import tollgate.runtime.value.Value;
  */
 final class Turn {
   private static final Gate TIMERS_KEEP_TO_CAPACITY = Gate.since(7);
+
+  /** Before, a full ledger or a crowded machine chose the {@code else} of a timer or a send. */
+  static final Gate OTHERS_CHOOSE_NO_BRANCH = Gate.since(8);
+
   private static final int SLICE_TICKS = 100_000;
+
+  /** No one pays for a turn that is put off, so it is tried less often the later it is. */
+  private static final int RETRY_SHARE = 4;
+
+  private static final long RETRY_MS_MIN = 250;
+  private static final long RETRY_MS_MAX = 60_000;
 
   /** The value under {@link Layout#WINDING_UP_KEY} once the service has waited to leave. */
   private static final byte[] HAS_WAITED = {1};
@@ -37,11 +47,15 @@ final class Turn {
   private final OrderedMap state;
   private final Charter charter;
 
+  /** No later turn of the service comes before this. */
+  private long nextMs;
+
   Turn(ServiceCut cut, Deployed service) {
     this.cut = cut;
     this.service = service;
     this.state = service.state();
     this.charter = service.charter();
+    this.nextMs = cut.timeMs;
   }
 
   Optional<Result> take() {
@@ -50,9 +64,9 @@ final class Turn {
     byte[] windingUp = state.get(Layout.WINDING_UP_KEY);
     boolean isWindingUp = windingUp != null;
     if (!isWindingUp || state.ceiling(Layout.CONTENTS) != null) {
-      Result result = isWindingUp ? sendSliceHome() : runCode();
-      agenda.file(cut.current(service), cut.timeMs);
-      return Optional.of(result);
+      Optional<Result> result = isWindingUp ? Optional.of(sendSliceHome()) : runCode();
+      agenda.file(cut.current(service), nextMs);
+      return result;
     }
     if (isBeingPaid() && !Arrays.equals(windingUp, HAS_WAITED)) {
       // What this cut has paid there can be taken only in a later one. It waits only once, since
@@ -79,7 +93,7 @@ final class Turn {
         .filter(asset -> !asset.equals(Stack.TOKEN));
   }
 
-  private Result runCode() {
+  private Optional<Result> runCode() {
     OrderedMap.Entry entry = Layout.firstTimer(state);
     Layout.Timer timer = entry == null ? null : Layout.Timer.of(entry.value());
     Upgrade posted = service.posted();
@@ -88,36 +102,67 @@ final class Turn {
     if (entry != null && timer != null && timer.dueMs() <= Math.min(untilMs, upgradeMs)) {
       state.remove(entry.key());
       cut.count(Prices.rowTicks(timer.arguments().size()));
-      return fire(entry);
+      Transaction firing = fire(entry);
+      if (isHeldUp(firing)) {
+        state.put(entry.key(), entry.value());
+        return putOff(firing, timer.dueMs());
+      }
+      return Optional.of(firing.finish(Progress.Phase.LATER));
     }
     if (posted != null && upgradeMs <= untilMs) {
-      return upgrade(posted);
+      return Optional.of(upgrade(posted));
     }
     Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
+    return end();
+  }
+
+  private Optional<Result> end() {
     state.put(Layout.WINDING_UP_KEY, new byte[0]);
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
     Transaction transaction = prepaid(service.id(), charter.payer(), onEnd.cost());
-    new Upgrades(transaction, service).withdraw();
+    boolean mayWait = cut.has(OTHERS_CHOOSE_NO_BRANCH);
+    if (!mayWait) {
+      new Upgrades(transaction, service).withdraw();
+    }
     run(onEnd, Value.Items.UNIT, transaction, Long.MAX_VALUE);
-    return transaction.finish(Progress.Phase.LATER);
+    if (isHeldUp(transaction)) {
+      state.remove(Layout.WINDING_UP_KEY);
+      return putOff(transaction, service.endMs());
+    }
+    if (mayWait) {
+      new Upgrades(transaction, service).withdraw();
+    }
+    return Optional.of(transaction.finish(Progress.Phase.LATER));
   }
 
   /**
-   * A timer has held its own room, and takes more only by setting others from a stack. If the
-   * ledger is too full for that, or the end is sure to drop them, it runs again and each of those
-   * takes its {@code else}.
+   * A timer has held its own room, and takes more only by setting others from a stack. If the end
+   * is sure to drop them, it runs again and each of those takes its {@code else}. Before rules 8 a
+   * full ledger did the same.
    */
-  private Result fire(OrderedMap.Entry timer) {
+  private Transaction fire(OrderedMap.Entry timer) {
     Transaction firing = attempt(timer, Transaction.Lack.NOTHING);
-    if (firing.lackedRoom() && firing.hasSetLateTimer) {
+    if (firing.lackedRoom() && firing.hasSetLateTimer && !isHeldUp(firing)) {
       firing.abandon();
       firing = attempt(timer, Transaction.Lack.TIME);
     }
-    if (firing.lackedRoom()) {
+    if (firing.lackedRoom() && !isHeldUp(firing)) {
       firing.abandon();
       firing = attempt(timer, Transaction.Lack.ROOM);
     }
-    return firing.finish(Progress.Phase.LATER);
+    return firing;
+  }
+
+  /** Whether it was undone only because of what others keep in the ledger or the machine. */
+  private boolean isHeldUp(Transaction turn) {
+    return cut.has(OTHERS_CHOOSE_NO_BRANCH) && turn.metACrowd() && !turn.hasSetDoomedTimers;
+  }
+
+  /** All that the service has to do waits behind it, and so stays in order. */
+  private Optional<Result> putOff(Transaction turn, long dueMs) {
+    turn.abandon();
+    nextMs += Math.clamp((cut.timeMs - dueMs) / RETRY_SHARE, RETRY_MS_MIN, RETRY_MS_MAX);
+    return Optional.empty();
   }
 
   private Transaction attempt(OrderedMap.Entry entry, Transaction.Lack lack) {
@@ -149,6 +194,7 @@ final class Turn {
           Scope scope = transaction.visit(service);
           Evaluator.call(transaction, scope, routine, given, null);
           if (transaction.hasSetLateTimer && scope.state().isOver()) {
+            transaction.hasSetDoomedTimers = true;
             throw new Fault(Fault.Reason.NO_ROOM, "the end would drop every timer that it set");
           }
           return Value.Items.UNIT;

@@ -175,8 +175,9 @@ class CutSharesTest {
               }
             }
             """);
-    exchange.runOut();
-    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(64 << 10);
+    exchange.nowMs += 1_000_000;
+    many(100, _ -> exchange.cut());
+    assertThat(exchange.ledger.keptBytes()).isBetween(56L << 10, 64L << 10);
   }
 
   @Test
