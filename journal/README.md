@@ -128,6 +128,7 @@
 - [The protocol's limits under heavy loads](heavy-loads.md)
 - [Logging changes, and writing pages only in rotation](logging-changes.md)
 - [One estimate of load, and retries that go last](one-load.md)
+- [One brake, which tells a long path from a queue](one-brake.md)
 - [Waiting at a second validator](second-validator.md)
 - [Services and plain code together](services-and-plain-code.md)
 - [Upgrading a service](services-upgrades.md)

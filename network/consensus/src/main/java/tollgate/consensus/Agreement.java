@@ -37,7 +37,7 @@ final class Agreement {
   private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
-  private final Backpressure backpressure;
+  private final Brake brake;
   private List<Ballot> votesToResend = List.of();
 
   private boolean wasVoting;
@@ -71,7 +71,7 @@ final class Agreement {
     pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
-    backpressure = new Backpressure(context, order, application);
+    brake = new Brake(context, order, application);
     pacemaker.onView(certificates.currentView());
   }
 
@@ -104,6 +104,10 @@ final class Agreement {
 
   void onExcuse(int sender) {
     attendance.excuse(sender);
+  }
+
+  Brake brake() {
+    return brake;
   }
 
   RollCall rollCall() {
@@ -238,7 +242,7 @@ final class Agreement {
   }
 
   void onTick() {
-    backpressure.onTick();
+    brake.onTick();
     if (context.terms().leadsSoon(context.self(), certificates.currentView())
         && placement.shouldOthersLead()) {
       pacemaker.giveNotice(placement::isWellPlaced);
@@ -293,7 +297,7 @@ final class Agreement {
     if (isFit || pacemaker.isWaitingForVotes()) {
       voter.voteToFinalize(recovery.firstVotableView());
     }
-    if (backpressure.isOn()) {
+    if (brake.isOn()) {
       // The leader waits for us, or as we do.
       pacemaker.restart();
       return;
@@ -355,6 +359,7 @@ final class Agreement {
     order.chain().addProposal(cut);
     lanes.onProposal(cut);
     pacemaker.onProposal(cut);
+    brake.onProposal(cut);
     relay.onRoster(Kind.NOTARIZE, cut.view());
     relay.onRoster(Kind.FINALIZE, cut.view());
   }

@@ -69,6 +69,9 @@ public interface Application {
     return false;
   }
 
+  /** How long cuts have lately taken from their proposal to finality. No queue is in that. */
+  default void onRound(long micros) {}
+
   /** Whether the epoch's last cut has been run. */
   default boolean hasEpochEnded() {
     return false;

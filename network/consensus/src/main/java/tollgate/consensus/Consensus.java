@@ -43,7 +43,7 @@ public final class Consensus implements Ordering {
     Terms terms = new Terms(committee, tuning);
     this.host = host;
     this.application = application;
-    Pace pace = new Pace(host.loop(), tuning.cutMicros());
+    Pace pace = new Pace(tuning.cutMicros());
     context =
         new Context(host.loop(), committee, signer, tuning, terms, groups, peers, pace, counters);
     clocks = new Clocks(context);

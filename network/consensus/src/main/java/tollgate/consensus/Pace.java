@@ -1,18 +1,15 @@
 package tollgate.consensus;
 
-import java.util.NavigableMap;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import tollgate.host.Loop;
 
 /**
  * How much slower than usual to send cuts, bundles and blocks. Each costs every validator the same
  * however little it holds, so when cores run short, fewer and fuller ones leave more for the load.
  *
  * <p>A short core shows as little time without a final cut to run here, and others' short cores as
- * checkpoints that wait to be certified. How long a cut takes to run would not do: that grows with
- * the slowdown itself.
+ * the queue that the {@link Brake} measures. How long a cut takes to run would not do: that grows
+ * with the slowdown itself.
  */
 final class Pace {
   static final double SLOWDOWN_MAX = 4;
@@ -23,18 +20,12 @@ final class Pace {
   /** Timers are this late on a core with room. */
   private static final long EASY_LAG_MICROS = 5_000;
 
-  /** A round of votes over the widest distances, with every vote needed, and some. */
-  private static final long EASY_CERTIFY_MICROS = 400_000;
-
   /** One late cut, after a collection or a slow sync, should change nothing. */
   private static final int SMOOTHING_CUTS = 16;
 
   private static final long LIGHT_CUT_BYTES = 48 << 10;
-  private static final int KEPT_CUTS = 256;
 
-  private final Loop loop;
   private final long cutMicros;
-  private final NavigableMap<Long, Long> finalMicrosByHeight = new TreeMap<>();
   private double runStrain;
   private OptionalDouble quorumStrain = OptionalDouble.empty();
   private double certifyStrain;
@@ -46,8 +37,7 @@ final class Pace {
   /** The share of a full cut that recent cuts would have held at the usual pace. */
   private double fullness;
 
-  Pace(Loop loop, long cutMicros) {
-    this.loop = loop;
+  Pace(long cutMicros) {
     this.cutMicros = cutMicros;
   }
 
@@ -111,14 +101,10 @@ final class Pace {
     return (long) (micros * slowdown());
   }
 
-  void onFinal(long height, long timeMs, long bytes) {
+  void onFinal(long timeMs, long bytes) {
     double leadersSlowdown = Math.clamp((timeMs - finalTimeMs) * 1e3 / cutMicros, 1, SLOWDOWN_MAX);
     finalTimeMs = timeMs;
     fullness += ((double) bytes / Cut.FULL_BYTES / leadersSlowdown - fullness) / SMOOTHING_CUTS;
-    finalMicrosByHeight.put(height, loop.nowMicros());
-    if (finalMicrosByHeight.size() > KEPT_CUTS) {
-      finalMicrosByHeight.pollFirstEntry();
-    }
   }
 
   /** Takes {@link Application#busyShare}. */
@@ -126,11 +112,8 @@ final class Pace {
     runStrain = EASY_IDLE_SHARE / Math.max(1 - busyShare, EASY_IDLE_SHARE / SLOWDOWN_MAX);
   }
 
-  void onCertified(long height) {
-    Long finalMicros = finalMicrosByHeight.get(height);
-    if (finalMicros != null) {
-      double latest = (double) (loop.nowMicros() - finalMicros) / EASY_CERTIFY_MICROS;
-      certifyStrain += (Math.min(latest, 2 * SLOWDOWN_MAX) - certifyStrain) / SMOOTHING_CUTS;
-    }
+  /** Takes how many times longer a cut took to certify than it would with no queue. */
+  void onQuorumWait(double ratio) {
+    certifyStrain += (Math.min(ratio, 2 * SLOWDOWN_MAX) - certifyStrain) / SMOOTHING_CUTS;
   }
 }

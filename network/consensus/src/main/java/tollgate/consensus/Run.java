@@ -392,10 +392,11 @@ final class Run implements Recovery.Progress {
   private void onCertified(Certificate certificate) {
     skimmer.onCertificate(certificate.ballot());
     if (certificate.ballot().kind() == Ballot.Kind.CHECKPOINT) {
-      context.pace().onCertified(certificate.ballot().number());
+      agreement.brake().onCertified(certificate.ballot().number());
       application.onCheckpoint(certificate);
     } else {
       if (certificate.ballot().kind() == Ballot.Kind.FINALIZE) {
+        agreement.brake().onFinalized(certificate.ballot().number());
         application.onFinalization(certificate);
       }
       deliver();
@@ -419,7 +420,7 @@ final class Run implements Recovery.Progress {
     isDelivering = true;
     delivery.deliver(
         cut -> {
-          context.pace().onFinal(cut.cut().height(), cut.cut().timeMs(), cut.cut().sizeBytes());
+          context.pace().onFinal(cut.cut().timeMs(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
           agreement.onFinalCut(cut.cut().height());
           application.onFinal(cut);

@@ -93,8 +93,7 @@
  * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term, after an {@link
  * tollgate.consensus.Inquiry}. One that is not {@link tollgate.consensus.Fitness fit} has itself
  * excused from duties, which no one can do for another. When cores run short, the {@link
- * tollgate.consensus.Pace} slows, and at last {@link tollgate.consensus.Backpressure} puts cuts
- * off.
+ * tollgate.consensus.Pace} slows, and at last the {@link tollgate.consensus.Brake} puts cuts off.
  *
  * <p>The voting rules hold whoever proposes, however often, and whenever a skip is cast. So the
  * order of leaders may change, an {@link tollgate.consensus.Election} may give a term to a

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tollgate.host.fake.FakeLoop;
-import tollgate.host.fake.World;
 
 class PaceTest {
   @ParameterizedTest
@@ -22,13 +20,13 @@ class PaceTest {
   })
   void aShortCoreStretchesCutsUntilTheyAreFull(
       long kibAtUsualPace, double busyShare, double slowdown) {
-    Pace pace = new Pace(new FakeLoop(new World(1)), 50_000);
+    Pace pace = new Pace(50_000);
     pace.onLoad(busyShare);
     long timeMs = 0;
     for (long height = 1; height <= 200; height++) {
       long gapMs = pace.stretch(50);
       timeMs += gapMs;
-      pace.onFinal(height, timeMs, (kibAtUsualPace << 10) * gapMs / 50);
+      pace.onFinal(timeMs, (kibAtUsualPace << 10) * gapMs / 50);
     }
 
     assertThat(pace.slowdown()).isCloseTo(slowdown, within(0.01));

@@ -76,7 +76,7 @@ class SkimmerTest {
             terms,
             groups,
             new Peers(host, 0, SIZE, groups, counters),
-            new Pace(loop, Tuning.STANDARD.cutMicros()),
+            new Pace(Tuning.STANDARD.cutMicros()),
             counters);
     return new Skimmer(context, new Certificates(terms));
   }

@@ -790,6 +790,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public void onRound(long micros) {
+      lane.onRound(micros);
+    }
+
+    @Override
     public double busyShare() {
       return lane.busyShare();
     }

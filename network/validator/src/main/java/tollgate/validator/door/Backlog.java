@@ -6,13 +6,24 @@ import tollgate.validator.pace.DecayingSum;
 /**
  * What is under way in all lanes, from its block to its certificate, by rank.
  *
- * <p>A rank has room while the network would get through all that is ranked as well or better
- * within {@link #WAIT_MICROS}, at the rate that it has lately shown. Worse ranks never count
- * against better ones. No door needs to know the network's limit, and a stall closes it by itself.
+ * <p>Some of that is only on its way: as much as the network gets through in one <i>path</i>, which
+ * follows the round that consensus measures. The rest waits to be run. A rank has room while what
+ * waits, of all that is ranked as well or better, is a short queue at the rate that the network has
+ * lately shown. Worse ranks never count against better ones. No door needs to know the network's
+ * limit, and a stall closes it by itself.
  */
 final class Backlog {
-  /** Clients send a copy to a second validator after about this long. */
+  /** Path and queue together may always take this long, after which clients send a copy. */
   static final long WAIT_MICROS = 1_200_000;
+
+  /** And a burst may always queue for this long. */
+  private static final long QUEUE_MICROS = 1_000_000;
+
+  /** A round is two votes. The wait for a cut, its run and the vote on that are nearly two more. */
+  private static final double PATH_ROUNDS = 1.875;
+
+  /** Past this, rounds are long because links or cores are full. */
+  private static final long PATH_MICROS_MAX = 3_000_000;
 
   static final long COST_MIN = Load.COST_MIN;
 
@@ -36,11 +47,16 @@ final class Backlog {
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
   private final DecayingSum sheddingMicros = new DecayingSum(Shares.MEMORY_MICROS);
   private long shedAtMicros;
+  private long pathMicros = WAIT_MICROS - QUEUE_MICROS;
 
   Backlog(Loop loop, int lanes) {
     this.loop = loop;
     this.lanes = lanes;
     this.load = new Load(loop, WAIT_MICROS);
+  }
+
+  void onRound(long roundMicros) {
+    pathMicros = Math.min((long) (PATH_ROUNDS * roundMicros), PATH_MICROS_MAX);
   }
 
   /**
@@ -77,7 +93,7 @@ final class Backlog {
   boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
-    long micros = unheardMicros + load.unqueuedMicros();
+    long micros = unheardMicros + unqueuedMicros();
     boolean wasBurst = sheddingMicros.get(loop.nowMicros()) < BURST_MICROS_MAX;
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
@@ -101,7 +117,17 @@ final class Backlog {
    * and leaves the slowest validator no moment in which to catch up.
    */
   private double waitMicros() {
-    return WAIT_MICROS - YIELDING * shedShare() * Math.max(0, WAIT_MICROS - load.unqueuedMicros());
+    long most = pathMicros + queueMicros();
+    return most - YIELDING * shedShare() * (most - unqueuedMicros());
+  }
+
+  /** On an idle core the rate lately shown is far below the limit, so more leaves no queue. */
+  private long unqueuedMicros() {
+    return pathMicros + (long) (load.idleness() * queueMicros());
+  }
+
+  private long queueMicros() {
+    return Math.max(QUEUE_MICROS, WAIT_MICROS - pathMicros);
   }
 
   void onRetry(long cost) {
@@ -117,7 +143,7 @@ final class Backlog {
   }
 
   void onCertified(long cost, boolean isOurs, long waitedMicros) {
-    load.onCertified(cost, waitedMicros);
+    load.onCertified(cost, waitedMicros > 2 * (pathMicros + queueMicros()));
     ourLastWait.add(isOurs ? cost : 0, loop.nowMicros());
   }
 

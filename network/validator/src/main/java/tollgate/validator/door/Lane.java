@@ -40,6 +40,9 @@ public final class Lane {
 
   private static final int SWEEP_HEIGHTS = 64;
 
+  /** A follower sees no round. It allows for a long one, since a validator's door comes after. */
+  private static final long FOLLOWERS_ROUND_MICROS = 500_000;
+
   static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
 
   private static final Unavailable OVERDUE =
@@ -110,6 +113,9 @@ public final class Lane {
     gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
     bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
     passedOver = new PassedOver();
+    if (!place.isMember()) {
+      onRound(FOLLOWERS_ROUND_MICROS);
+    }
   }
 
   /** Takes its place in a later epoch, and queues again what no cut of the last one took. */
@@ -137,6 +143,11 @@ public final class Lane {
   /** The share of recent time with a final cut to run. It passes 1 while those are late. */
   public double busyShare() {
     return gate.busyShare();
+  }
+
+  /** Takes how long cuts have lately taken from their proposal to finality. */
+  public void onRound(long micros) {
+    gate.backlog.onRound(micros);
   }
 
   public boolean hasBlockIn(Executed cut) {

@@ -7,6 +7,7 @@ import static tollgate.validator.door.Traffic.PEAK;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
@@ -38,6 +39,34 @@ class BacklogTest {
 
     assertThat(excess.costPerSecond(5, 20)).isGreaterThan(LIMIT_COST * 99 / 100);
     assertThat(traffic.doors.longestQueueMicros).isLessThan(Backlog.WAIT_MICROS + SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 250", "24, 250", "4, 400", "24, 400"})
+  void roundsThatGrowLongAreNoOverload(int size, long voteDelayMs) {
+    Traffic traffic = new Traffic(1, size, 4 * LIMIT_COST);
+    Flow before = traffic.freight(3 * LIMIT);
+    traffic.run(8);
+    traffic.doors.voteDelayMicros = 1_000 * voteDelayMs;
+    traffic.run(6);
+    before.stop();
+    Flow after = traffic.freight(3 * LIMIT);
+    traffic.run(6);
+    traffic.finish();
+
+    assertThat(before.waitMicros(1)).isLessThan(10 * SECOND);
+    assertThat(after.waitMicros(1)).isLessThanOrEqualTo(QUIET_WAIT_MICROS + 3_000 * voteDelayMs);
+  }
+
+  @Test
+  void pastItsLimitANetworkWithLongRoundsStaysFull() {
+    Traffic traffic = new Traffic(1, 4, 2 * LIMIT_COST);
+    traffic.doors.voteDelayMicros = 400_000;
+    Flow excess = traffic.freight(4 * LIMIT);
+    traffic.run(20);
+
+    assertThat(excess.costPerSecond(10, 20)).isGreaterThan(2 * LIMIT_COST * 95 / 100);
+    assertThat(traffic.doors.longestQueueMicros).isLessThan(3 * SECOND);
   }
 
   @Test

@@ -30,6 +30,9 @@ final class Doors {
   private static final long ORDERING_MICROS = 300_000;
   private static final long CERTIFYING_MICROS = 100_000;
 
+  /** The part of ordering that follows a cut's proposal: all but a block's mean journey. */
+  private static final long ROUND_MICROS = 160_000;
+
   /** Bundling, the wire and the check, by how far apart two doors' regions are. */
   private static final long[] JOURNEY_MICROS = {40_000, 110_000, 160_000, 250_000};
 
@@ -48,6 +51,9 @@ final class Doors {
 
   /** The longest that an entry has waited from its lane to its cut. */
   long longestQueueMicros;
+
+  /** How much longer than usual each vote takes. Ordering has two, and certifying one. */
+  long voteDelayMicros;
 
   private final long costPerSecond;
   private final List<Gate> gates;
@@ -165,7 +171,7 @@ final class Doors {
     List<Entered> cut = new ArrayList<>();
     while (workLeft > 0
         && !ordered.isEmpty()
-        && ordered.element().atMicros() + ORDERING_MICROS <= world.nowMicros()) {
+        && ordered.element().atMicros() + orderingMicros() <= world.nowMicros()) {
       cut.add(ordered.remove());
       judged.add(cut.getLast().order().claim().id());
       longestQueueMicros =
@@ -173,19 +179,24 @@ final class Doors {
       workLeft -= cut.getLast().order().claim().cost();
     }
     for (Gate gate : gates) {
+      gate.backlog.onRound(ROUND_MICROS + 2 * voteDelayMicros);
       cut.forEach(entered -> execute(gate, entered, thisHeight));
     }
     world.after(
-        CERTIFYING_MICROS,
+        CERTIFYING_MICROS + voteDelayMicros,
         () -> {
           gates.forEach(gate -> gate.onCertified(thisHeight));
           cut.forEach(entered -> entered.onReceipt().run());
         });
   }
 
-  private static void execute(Gate gate, Entered entered, long height) {
+  private long orderingMicros() {
+    return ORDERING_MICROS + 2 * voteDelayMicros;
+  }
+
+  private void execute(Gate gate, Entered entered, long height) {
     Order order = entered.order();
-    gate.onExecuted(order.claim().id(), height, entered.atMicros() + ORDERING_MICROS + CUT_MICROS)
+    gate.onExecuted(order.claim().id(), height, entered.atMicros() + orderingMicros() + CUT_MICROS)
         .ifPresent(
             claim -> {
               gate.shares.onJudged(claim, order.runs());

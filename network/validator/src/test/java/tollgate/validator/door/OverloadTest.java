@@ -50,6 +50,7 @@ class OverloadTest {
       int shedding, int calm, boolean may) {
     World world = new World(1);
     Backlog backlog = new Backlog(new FakeLoop(world), 1);
+    backlog.onRound(210_000);
     for (int tenth = 0; tenth < 10 * (shedding + calm); tenth++) {
       world.runFor(SECOND / 10);
       backlog.load.onRun(0);

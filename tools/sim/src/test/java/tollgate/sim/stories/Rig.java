@@ -195,19 +195,25 @@ final class Rig {
   /** Sends one of them. */
   void pay() {
     Deployment payment = payment();
-    cluster
-        .anyOf(cluster.members())
-        .call(
-            validator ->
-                validator.submit(
-                    0,
-                    payment.toBytes(),
-                    admission -> {
-                      if (admission instanceof Admission.Admitted) {
-                        admittedCount++;
-                        validator.receipts().await(payment.id(), saved::add);
-                      }
-                    }));
+    pay(payment, cluster.anyOf(cluster.members()));
+  }
+
+  void payAt(int member) {
+    pay(payment(), member(member));
+  }
+
+  private void pay(Deployment payment, Member door) {
+    door.call(
+        validator ->
+            validator.submit(
+                0,
+                payment.toBytes(),
+                admission -> {
+                  if (admission instanceof Admission.Admitted) {
+                    admittedCount++;
+                    validator.receipts().await(payment.id(), saved::add);
+                  }
+                }));
   }
 
   /** Asserts that a member proves every receipt that any client was given. */

@@ -1,0 +1,25 @@
+# One brake, which tells a long path from a queue
+
+**Problem.** Doors allowed 1.2 s of work under way, from block to certificate. When 99 of 300 validators were killed at 10,000 a second, the wait with no queue rose to about 1.1 s, and over a quarter of the load was shed on half-idle machines. A window that is smaller than the path lowers the rate, and the lower rate shrinks the window. Retries entered only near the best wait ever seen, so they never did. The pace took any certificate over 400 ms for a short core, and lengthened the round further.
+Four validators show the same, with one dead and another's syncs at 300 ms: 2,332 of 3,500 a second were carried, and 44,757 went unserved.
+
+**Options.**
+
+| How to know the path | Verdict |
+|---|---|
+| The least recent wait, as TCP's BBR does | This was the old rule. It learns of a longer path only by draining, which is the shedding |
+| A larger window while few cuts are uncertified | Not built. One more threshold, and right for one length of path |
+| Pings | Not built. They miss fetches, pauses and batching |
+| The time from a block's arrival to its finality | Not built. When cuts are full that holds the queue, so the window would feed itself |
+| **The time from a cut's proposal to its finality** | Chosen. It has the same voters, links and disks as a receipt, and waits for no execution and no room |
+
+`Brake` measures that round. A door takes 1.875 rounds for the path, and allows 1 s of queue beyond it. The pace slows only when a certificate takes longer than a round. A lying leader can stretch the round, which makes doors more lenient, up to a path of 3 s.
+
+**Measured.** The same four validators carried 3,471 a second with none unserved, at 1,309 / 2,710 ms, on half of their cores. That is one audited run on a busy machine, with a path of 2 rounds and 750 ms of queue.
+
+**What failed,** in the model of doors.
+
+- Dropping the rule that an idle core lets retries fill the whole room. A fast network then took 5.6 s to fill from rest, against a bound of 4.
+- Taking the last cut's wait to run off the retries' room. The signal comes late, so the network ran dry: a fivefold burst took 11 to 12.5 s to serve, against 9.8.
+- A path of exactly 2 rounds. The p99 five seconds after a burst was 542 to 592 ms, against a bound of 540. The factor of 1.875 was chosen for that.
+- A queue of 750 ms. A fivefold burst took 9.5 to 10.3 s over seeds and factors, against a bound of 10. The network is full throughout, so only a longer queue, which starts the shedding later, could help.
