@@ -23,4 +23,6 @@ TypeScript cannot run the checks, so it refuses every plain file from before 0.6
 **Why rules 7 cannot protect the rest.** Each of the four tests has a twin with the same bytes that means the opposite. `relay.rho` with a harmless `sweep` is a sale that anyone may close. A short timeout that fires while an entry is away is what a contract with a real timeout wants.
 Making a second look-up, or a passing call, wait for every entry in hand lets two calls wait for each other, or one endless call hold all others. These were weighed, and not built.
 
-**Kept open,** since a model reader found that a fix is not ruled out. Waiting was weighed and not built, and the libraries still co-sign unchecked.
+**Kept open,** since a model reader found that a fix is not ruled out. Waiting was weighed and not built.
+
+**Done in 0.8.0.** Neither library co-signs a deployment that was written elsewhere until it has passed the checks of a new one (`DraftTest.norIsItCoSigned`, `signing.test.ts`).

@@ -82,6 +82,11 @@ export class Encoder {
     return this.u8(rest);
   }
 
+  tokens(value: bigint): this {
+    demand(value >= 0n, "a number of tokens is not negative");
+    return this.#unsigned(int64(value));
+  }
+
   signed(value: bigint): this {
     return this.#unsigned((int64(value) << 1n) ^ (value >> 63n));
   }

@@ -6,10 +6,13 @@ import { Json } from "./json.js";
 import { type PublicKey, SIGNATURE_BYTES, type Signer, type SigningKey, verifies } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
-import { excess, excessInAnyRole, isSponsor } from "./sponsorship.js";
+import { excess, excessInAnyRole, isSponsor, overLimit } from "./sponsorship.js";
 import { toPublicKey } from "./text.js";
 
 const VERSION = 1;
+/** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
+const CLAUSES_VERSION = 2;
+const CEILING_CLAUSE = 1;
 const FORMAT = "tollgate-deployment";
 const BYTES_MAX = 64 * 1024;
 const SIGNERS_MAX = 16;
@@ -54,7 +57,15 @@ export interface Intent extends Domain, Window {
   /** The payer of the fuel, then the program's purses. */
   readonly purses: readonly Purse[];
   readonly imports: readonly Import[];
+  /** The most that the paying purse puts up: fuel, draws and deposit together. It needs rules 8. */
+  readonly ceiling?: bigint;
 }
+
+/** What a sponsor puts up at most for one deployment, unless it names another sum. */
+export const SPONSORED_TOKENS = 10_000n;
+
+/** Anyone may have written one that was received. It is vouched for once its program is checked. */
+type Origin = "own" | "received" | "vouched for";
 
 /** An intent, the signatures gathered so far, and the program's bytes. It is immutable. */
 export class Deployment {
@@ -66,8 +77,7 @@ export class Deployment {
     private readonly program: Uint8Array,
     /** Of the same intent and program, if they have been checked. */
     id?: Hash,
-    /** Whether it was read from bytes, which anyone may have written. */
-    private readonly isReceived = false,
+    private readonly origin: Origin = "own",
   ) {
     this.id = id ?? Deployment.#checkedId(intent, program);
   }
@@ -99,7 +109,7 @@ export class Deployment {
       const signatures = intent.signers.map(() =>
         from.bool() ? from.raw(SIGNATURE_BYTES) : undefined,
       );
-      return new Deployment(intent, signatures, from.bytes(), undefined, true);
+      return new Deployment(intent, signatures, from.bytes(), undefined, "received");
     });
     demand(equalBytes(deployment.toBytes(), bytes), "the deployment is not in its one encoding");
     return deployment;
@@ -145,7 +155,8 @@ export class Deployment {
 
   /** The same intent and program, which whoever sees them cannot submit. */
   withoutSignatures(): Deployment {
-    return Deployment.unsigned(this.intent, this.program);
+    const none = this.signatures.map(() => undefined);
+    return new Deployment(this.intent, none, this.program, this.id, this.origin);
   }
 
   /**
@@ -153,31 +164,46 @@ export class Deployment {
    * was read from bytes or text, any key gives only that, or its share in a joint purse.
    */
   signedBy(key: SigningKey): Deployment {
-    demandOnlyFuel(this.#unmeant(key.publicKey));
-    return this.fundedBy(key);
+    this.#demandMeant(key.publicKey);
+    return this.#signed(key);
   }
 
   /** As {@link signedBy}, for a key that is kept elsewhere, such as a `WebKey`. */
   async signedWith(signer: Signer): Promise<Deployment> {
     const key = this.intent.signers[this.#placeOf(signer.publicKey)] ?? "";
-    demandOnlyFuel(this.#unmeant(key));
+    this.#demandMeant(key);
     return this.withSignature(key, await signer.sign(this.statement));
   }
 
-  /** Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more. */
-  sponsoredBy(key: SigningKey): Deployment {
-    demandOnlyFuel(this.sponsorsExcess(key.publicKey));
-    return this.fundedBy(key);
+  /**
+   * Signs for at most `tokensMax` of fuel and deposit. It throws if {@link sponsorsExcess} finds
+   * more. No program can take more than that, so it need not have been checked. Only `null`
+   * accepts a deployment with no ceiling.
+   */
+  sponsoredBy(key: SigningKey, tokensMax: bigint | null = SPONSORED_TOKENS): Deployment {
+    this.#demandSponsored(key.publicKey, tokensMax);
+    return this.#signed(key);
   }
 
-  /** How a key's signature would let this draw on its purses, or speak for it, if it would. */
-  sponsorsExcess(key: PublicKey): string | undefined {
-    return excess(this.intent, this.program, toPublicKey(key));
+  /** How a key's signature would give more than `tokensMax` of fuel and deposit, if it would. */
+  sponsorsExcess(key: PublicKey, tokensMax: bigint | null = SPONSORED_TOKENS): string | undefined {
+    return excess(this.intent, this.program, toPublicKey(key)) ?? overLimit(this.intent, tokensMax);
   }
 
-  /** Signs for all that the program draws, even as a sponsor. */
+  /**
+   * Signs for all that the program draws, even as a sponsor. One that was read from bytes or text
+   * must first pass `Program.checked`.
+   */
   fundedBy(key: SigningKey): Deployment {
-    return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
+    this.#demandChecked();
+    return this.#signed(key);
+  }
+
+  /** Lets a deployment that was read from bytes or text be signed with no check of its program. */
+  allowingFaults(): Deployment {
+    return this.origin === "received"
+      ? new Deployment(this.intent, this.signatures, this.program, this.id, "vouched for")
+      : this;
   }
 
   /** Adds the signatures that a copy of it has gathered. */
@@ -206,10 +232,33 @@ export class Deployment {
     );
   }
 
-  #unmeant(key: PublicKey): string | undefined {
-    return this.isReceived || isSponsor(this.intent, key)
-      ? excessInAnyRole(this.intent, this.program, key)
-      : undefined;
+  #demandMeant(key: PublicKey): void {
+    if (isSponsor(this.intent, key)) {
+      this.#demandSponsored(key, SPONSORED_TOKENS);
+    } else if (this.origin !== "own") {
+      demandOnlyFuel(excessInAnyRole(this.intent, this.program, key));
+      this.#demandChecked();
+    }
+  }
+
+  #demandSponsored(key: PublicKey, tokensMax: bigint | null): void {
+    demandOnlyFuel(excess(this.intent, this.program, key));
+    const over = overLimit(this.intent, tokensMax);
+    demand(
+      over === undefined,
+      `${over ?? ""}. To give more, pass sponsoredBy the most that you will put up`,
+    );
+  }
+
+  #demandChecked(): void {
+    demand(
+      this.origin !== "received",
+      "this deployment was written elsewhere, and its program may be unsafe. Sign what program.checked(deployment) returns, with a program that you have built, or waive the checks with allowingFaults()",
+    );
+  }
+
+  #signed(key: SigningKey): Deployment {
+    return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
   }
 
   #demandSignature(key: PublicKey, signature: Uint8Array): void {
@@ -228,7 +277,7 @@ export class Deployment {
       this.signatures.with(index, signature),
       this.program,
       this.id,
-      this.isReceived,
+      this.origin,
     );
   }
 }
@@ -267,17 +316,24 @@ function checkCount({ length }: readonly unknown[], min: number, max: number, wh
 }
 
 function encodeIntent(intent: Intent, out: Encoder): Encoder {
-  out.u8(VERSION).hash(intent.networkId).nat(intent.epoch);
+  const { ceiling } = intent;
+  out.u8(ceiling === undefined ? VERSION : CLAUSES_VERSION);
+  out.hash(intent.networkId).nat(intent.epoch);
   out.nat(intent.fromMs).nat(intent.untilMs - intent.fromMs);
   out.fixed64(intent.nonce).hash(intent.program).bytes(intent.arguments);
-  return out
+  out
     .list(intent.signers, (key) => out.hash(key))
     .list(intent.purses, (purse) => purse.encode(out, intent.signers))
     .list(intent.imports, (name) => out.hash(name.publisher).text(name.label).hash(name.pin));
+  return ceiling === undefined ? out : out.nat(1).u8(CEILING_CLAUSE).tokens(ceiling);
 }
 
 export function decodeIntent(from: Decoder): Intent {
-  from.version(VERSION, "the deployment");
+  const version = from.u8();
+  demand(
+    version === VERSION || version === CLAUSES_VERSION,
+    `the deployment has version ${version}, and only versions 1 and 2 are known`,
+  );
   const start = { networkId: from.hash(), epoch: from.nat(), fromMs: from.nat() };
   const call = {
     untilMs: start.fromMs + from.nat(),
@@ -287,5 +343,8 @@ export function decodeIntent(from: Decoder): Intent {
     signers: from.list(() => from.hash()),
   };
   const purses = from.list(() => Purse.decode(from, call.signers));
-  return { ...start, ...call, purses, imports: from.list(decodeImport) };
+  const intent = { ...start, ...call, purses, imports: from.list(decodeImport) };
+  if (version === VERSION) return intent;
+  demand(from.nat() === 1 && from.u8() === CEILING_CLAUSE, "the only known clause is a ceiling");
+  return { ...intent, ceiling: from.tokens() };
 }

@@ -14,7 +14,14 @@ export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";
 export { Committee } from "./committee.js";
 export { address, type Data } from "./data.js";
-export { Deployment, type Import, type Intent, type Name, type Window } from "./deployment.js";
+export {
+  Deployment,
+  type Import,
+  type Intent,
+  type Name,
+  SPONSORED_TOKENS,
+  type Window,
+} from "./deployment.js";
 export type { News, Subject } from "./events.js";
 export type { Held, PageHeight, When } from "./heights.js";
 export type { History } from "./history.js";

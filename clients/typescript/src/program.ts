@@ -1,13 +1,21 @@
 import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
-import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
+import {
+  Deployment,
+  type Import,
+  type Intent,
+  SPONSORED_TOKENS,
+  type Window,
+  windowStarting,
+} from "./deployment.js";
 import { readHeader, SERVICE_VERSION } from "./header.js";
 import { Json } from "./json.js";
 import { type PublicKey, type Signer, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
 import { platform } from "./platform.js";
 import { ownersWith, Purse } from "./purse.js";
+import { asksOnlyFuel } from "./sponsorship.js";
 import { toPublicKey } from "./text.js";
 import { TimeArguments } from "./time-arguments.js";
 
@@ -50,6 +58,11 @@ export interface Call {
   readonly validForMs?: number;
   /** Left out, it is random. The same call with the same nonce and window has the same id. */
   readonly nonce?: bigint;
+  /**
+   * The most that the paying purse puts up, or the ledger refuses the call. It needs rules 8. Left
+   * out, a call whose sponsor gives only fuel and deposit has `SPONSORED_TOKENS`. `null` is none.
+   */
+  readonly ceiling?: bigint | null;
   /** Signs arguments that look like a mistake, as `deploy --allow-faults` does. */
   readonly allowFaults?: boolean;
 }
@@ -123,19 +136,39 @@ export class Program {
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
     };
-    if (!call.allowFaults) this.times.check(call.arguments ?? {}, intent.fromMs);
-    if (!call.allowFaults && this.file) {
+    if (!call.allowFaults) this.#check(intent, values);
+    const { ceiling = asksOnlyFuel(intent, this.bytes) ? SPONSORED_TOKENS : null } = call;
+    const unsigned = Deployment.unsigned(
+      ceiling === null ? intent : { ...intent, ceiling },
+      this.bytes,
+    );
+    return call.signers
+      .filter((signer) => signer instanceof SigningKey)
+      .reduce((draft, key) => draft.signedBy(key), unsigned);
+  }
+
+  /**
+   * Applies the checks of {@link call} to a deployment of this program that was written elsewhere,
+   * and returns it ready to co-sign. Build the program yourself: the checks rest on its file.
+   */
+  checked(received: Deployment): Deployment {
+    demand(received.intent.program === this.hash, "that deployment runs another program");
+    this.#check(received.intent, received.arguments);
+    return received.allowingFaults();
+  }
+
+  #check(intent: Intent, values: readonly Data[]): void {
+    const named = new Map(this.parameters.map(({ name }, i) => [name, values[i] ?? null]));
+    this.times.check(Object.fromEntries(named), intent.fromMs);
+    if (this.file) {
       demand(
         this.file.find("times") !== undefined || this.bytes[0] === SERVICE_VERSION,
         "this file was built before 0.6.0, and such a program may pay twice or lock its tokens. Run `tollgate build` on it, which checks it. To sign it unchecked, set allowFaults",
       );
-      const named = new Map(this.parameters.map(({ name }, i) => [name, values[i] ?? null]));
+      const imports = new Map(intent.imports.map((it, i) => [this.imports[i] ?? "", it]));
       const conditions = this.file.find("conditions");
-      if (conditions) checkConditions(conditions, network, named, imports);
+      if (conditions) checkConditions(conditions, intent, named, imports);
     }
-    return call.signers
-      .filter((signer) => signer instanceof SigningKey)
-      .reduce((draft, key) => draft.signedBy(key), Deployment.unsigned(intent, this.bytes));
   }
 
   #arguments(call: Call): Data[] {
@@ -164,7 +197,7 @@ export class Program {
     const keys = new Set(
       (owners.length > 0 ? owners : [PAYER]).flatMap((it) => this.#purse(it, given, caller).keys),
     );
-    const program = owners.length < parts.length ? this.hash : undefined;
+    const program = owners.length < parts.length ? this : undefined;
     return new Purse(keys.size, ownersWith([...keys]), "", program);
   }
 }

@@ -17,18 +17,38 @@ export type Owner = string | { readonly publicKey: PublicKey };
 export const ownersWith = (keys: readonly PublicKey[]): Owner[] =>
   keys.map((publicKey) => ({ publicKey }));
 
+interface SoleSpender {
+  readonly hash: Hash;
+  readonly imports: readonly string[];
+}
+
+/** A purse that is read exists already, and must stay open to its owners whatever it is bound to. */
+const asStored = (hash?: Hash): SoleSpender | undefined =>
+  hash === undefined ? undefined : { hash, imports: [] };
+
 /** Who may spend at an address: any `threshold` of the keys. The address is the hash of this. */
 export class Purse {
   readonly keys: readonly PublicKey[];
   readonly address: Hash;
+  /** The only program that may spend it, if there is one. */
+  readonly program: Hash | undefined;
 
-  /** @param program if given, the only program that may spend the purse */
+  /** @param only the only `Program` that may spend it. Each deployment chooses the imports, so it may have none */
   constructor(
     readonly threshold: number,
     keys: readonly Owner[],
     readonly label = "",
-    readonly program?: Hash,
+    only?: SoleSpender,
   ) {
+    demand(
+      only === undefined || typeof only === "object",
+      "give the Program that may spend the purse, not its hash",
+    );
+    demand(
+      !only?.imports.length,
+      "a purse cannot be bound to a program that has an import, since whoever spends it could put their own code in the import's place. Keep the tokens in a service whose method checks the caller and pays. To spend such a purse that an earlier release made, give its file",
+    );
+    this.program = only?.hash;
     this.keys = keys
       .map((key) => (typeof key === "string" ? parsePublicKey(key) : toPublicKey(key.publicKey)))
       .sort();
@@ -57,7 +77,7 @@ export class Purse {
           .map((key) => key.text()),
       ),
       json.get("label").text(),
-      json.find("program")?.hash(),
+      asStored(json.find("program")?.hash()),
     );
     for (const said of [json.get("address"), json.find("payTo")]) {
       demand(!said || purse.address === toAddress(said.text()), "the purse file was changed");
@@ -69,7 +89,7 @@ export class Purse {
     const threshold = from.nat();
     const keys = from.list(() => from.tag([null, ...signers]) ?? from.hash());
     const program = from.bool() ? from.hash() : undefined;
-    return new Purse(threshold, ownersWith(keys), from.text(), program);
+    return new Purse(threshold, ownersWith(keys), from.text(), asStored(program));
   }
 
   encode(out: Encoder, signers: readonly PublicKey[]): Encoder {

@@ -19,8 +19,24 @@ export function excess(intent: Intent, program: Uint8Array, key: PublicKey): str
   return useOf(intent, program, (purse) => owns(intent, purse, key));
 }
 
+/** Why the payer could put up more than so many tokens, if it could. */
+export function overLimit({ ceiling }: Intent, tokensMax: bigint | null): string | undefined {
+  return tokensMax === null || (ceiling !== undefined && ceiling <= tokensMax)
+    ? undefined
+    : `the sponsor signs only a deployment with a ceiling of at most ${tokensMax} tokens`;
+}
+
+/** Whether someone other than the caller pays, and the program draws nothing from that purse. */
+export function asksOnlyFuel(intent: Intent, program: Uint8Array): boolean {
+  const { purses, signers } = intent;
+  return (
+    !owns(intent, 0, signers[0]) &&
+    readHeader(program).draws.every((purse) => purses[purse]?.address !== purses[0]?.address)
+  );
+}
+
 /**
- * The same for a key in any role. Its owner is taken to mean a joint purse that it shares with the
+ * As {@link excess}, for a key in any role. Its owner is taken to mean a joint purse that it shares with the
  * first signer, and nothing else, since whoever wrote the deployment chose the roles.
  */
 export function excessInAnyRole(

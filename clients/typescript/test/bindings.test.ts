@@ -275,7 +275,10 @@ test("a deployment that was received draws on a key only if that is agreed", asy
     const received = Deployment.parse(call.deployment.toText());
     assert.throws(() => received.signedBy(bob), /fundedBy/);
     await assert.rejects(received.signedWith(bob), /fundedBy/);
-    assert.deepEqual(received.fundedBy(bob).toBytes(), call.deployment.signedBy(bob).toBytes());
+    assert.deepEqual(
+      received.allowingFaults().fundedBy(bob).toBytes(),
+      call.deployment.signedBy(bob).toBytes(),
+    );
   }
 });
 

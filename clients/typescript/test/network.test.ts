@@ -78,7 +78,7 @@ test("a co-signer has days, and the payer has a deposit held for the id meanwhil
     purses: { wallet: Purse.of(alice) },
     validForMs: 30 * 24 * 3_600_000,
   });
-  const signed = Deployment.parse(draft.toText()).signedBy(bob);
+  const signed = transfer.checked(Deployment.parse(draft.toText())).signedBy(bob);
   const fates = [await net.client.submit(signed), await net.client.submit(signed)];
   const receipts = fates.map((fate) => (fate.kind === "final" ? fate.receipt : undefined));
   assert.deepEqual([receipts[0]?.status, receipts[0]?.charge.held], ["executed", 1n]);
@@ -210,7 +210,7 @@ test("a program's own purse is the payer's that is bound to it, as for the comma
     const paidByBob = { signers: [alice] as const, purses: { payer: Purse.of(bob) } };
     assert.deepEqual(
       program.call(net.network, paidByBob).intent.purses.at(-1),
-      new Purse(1, [bob], "", program.hash),
+      new Purse(1, [bob], "", program),
     );
   }
 });

@@ -4,7 +4,7 @@ import { resolve } from "node:path";
 import { after, test } from "node:test";
 import { base64 } from "@scure/base";
 import { readHeader } from "../src/header.js";
-import { address, Client, Deployment, Purse, SigningKey } from "../src/index.js";
+import { address, Client, Deployment, Purse, SigningKey, SPONSORED_TOKENS } from "../src/index.js";
 import { Devnet } from "./devnet.js";
 
 const net = await Devnet.start();
@@ -23,7 +23,68 @@ test("a sponsor pays a bond only if it says so", async () => {
   assert.throws(() => asked.signedBy(sponsor), /draws on payer/);
   const bare = Deployment.unsigned(asked.intent, new Uint8Array());
   assert.throws(() => bare.signedBy(sponsor), /not attached/);
-  assert.equal((await net.submit(asked.fundedBy(sponsor))).charge.paid, 900n);
+  assert.equal((await net.submit(bond.checked(asked).fundedBy(sponsor))).charge.paid, 900n);
+});
+
+test("a sponsor puts up no more than the ceiling", async () => {
+  const asking = (terms: { ceiling?: bigint | null }) =>
+    Deployment.parse(
+      transfer.call(net.network, { ...payment, purses: { payer }, ...terms }).toText(),
+    );
+  for (const terms of [{}, { ceiling: null }, { ceiling: 501n }])
+    assert.throws(() => asking(terms).sponsoredBy(sponsor, 500n), /ceiling of at most 500/);
+  const run = async (ceiling: bigint) =>
+    (await net.submit(asking({ ceiling }).sponsoredBy(sponsor, 500n))).status;
+  assert.equal(await run(500n), "executed");
+  assert.equal(await run(0n), "refused");
+});
+
+test("a sponsor who names no limit still has one", async () => {
+  const source = "param note: String\nnew it in { publish it | contract it(ret) = { ret!(note) } }";
+  const hoard = await net.build("hoard", net.write("hoard.rho", source));
+  const call = { signers: [user] as const, purses: { payer }, allowFaults: true };
+  const asking = (terms: { ceiling?: bigint | null }) =>
+    Deployment.parse(
+      hoard.call(net.network, { ...call, arguments: { note: "x" }, ...terms }).toText(),
+    );
+  assert.equal(asking({}).intent.ceiling, SPONSORED_TOKENS);
+  for (const ceiling of [null, SPONSORED_TOKENS + 1n]) {
+    const asked = asking({ ceiling });
+    assert.throws(() => asked.sponsoredBy(sponsor), /ceiling of at most/);
+    assert.throws(() => asked.signedBy(sponsor), /ceiling of at most/);
+    await assert.rejects(asked.signedWith(sponsor), /ceiling of at most/);
+    assert.match(asked.sponsorsExcess(sponsor.publicKey) ?? "", /ceiling of at most/);
+  }
+});
+
+test("what was written elsewhere is co-signed only once it has passed the checks", async () => {
+  const escrow = await net.build("escrow");
+  const written = (deadline: bigint) =>
+    Deployment.parse(
+      escrow
+        .call(net.network, {
+          signers: [user],
+          purses: { payer: new Purse(2, [user, sponsor]), wallet: Purse.of(user) },
+          arguments: { shipment: "s", consignee: to, carrier: to, amount: 5n, deadline },
+          allowFaults: true,
+        })
+        .toText(),
+    );
+  const [sound, late] = [written(BigInt(Date.now() + 86_400_000)), written(1_900_000_000n)];
+  assert.throws(() => sound.fundedBy(sponsor), /program.checked/);
+  assert.throws(() => sound.withoutSignatures().fundedBy(sponsor), /program.checked/);
+  assert.throws(() => transfer.checked(sound), /another program/);
+  assert.throws(() => escrow.checked(late), /deadline is a time/);
+  assert.deepEqual(escrow.checked(sound).fundedBy(sponsor).awaitedSigners, []);
+});
+
+test("no purse is bound to a program whose imports its spender chooses", async () => {
+  const bid = await net.build("bid");
+  assert.throws(() => new Purse(1, [user], "", bid), /has an import/);
+  assert.throws(() => new Purse(1, [user], "", bid.hash as never), /not its hash/);
+  const made = ["--owner", "dev:1", "--only-program", "bid.json", "--made-earlier"];
+  await net.run("purse", "new", "earlier.purse", ...made);
+  assert.equal(Purse.parse(net.read("earlier.purse")).program, bid.hash);
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {
@@ -46,7 +107,7 @@ test("a co-signer lends a shared purse's voice only if it says so", async () => 
   });
   const asked = Deployment.parse(written.toText());
   assert.throws(() => asked.signedBy(sponsor), /speaks for/);
-  assert.deepEqual(asked.fundedBy(sponsor).awaitedSigners, []);
+  assert.deepEqual(plain.checked(asked).fundedBy(sponsor).awaitedSigners, []);
 });
 
 test("an atomic block does not speak for its sponsor", async () => {

@@ -34,7 +34,7 @@ const purses = ledger.purses.map(
       each.threshold,
       each.keys.toReversed().map(formatPublicKey),
       each.label,
-      each.program ?? undefined,
+      each.program === null ? undefined : { hash: each.program, imports: [] },
     ),
 );
 
@@ -99,6 +99,7 @@ test("deployments built here have Java's bytes", () => {
     Deployment.unsigned(simple, new Uint8Array()).fundedBy(first),
     Deployment.unsigned(joint, new Uint8Array()).fundedBy(first),
     Deployment.unsigned(joint, utf8.decode("a program")).fundedBy(first).fundedBy(second),
+    Deployment.unsigned({ ...simple, ceiling: 300n }, new Uint8Array()).fundedBy(first),
   ];
   for (const [index, vector] of ledger.deployments.entries()) {
     for (const each of [at(built, index), Deployment.fromBytes(hex.decode(vector.bytes))]) {
@@ -109,7 +110,7 @@ test("deployments built here have Java's bytes", () => {
   }
   assert.deepEqual(
     built.map((each) => each.isAuthorized(network)),
-    [true, false, true],
+    [true, false, true, true],
   );
   assert.deepEqual(at(built, 1).awaitedSigners, [second.publicKey]);
   assert.equal(at(built, 0).isAuthorized({ ...network, epoch: 1 }), false);

@@ -6,10 +6,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
+import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
@@ -51,6 +54,19 @@ final class CallChecks {
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private CallChecks() {}
+
+  /** Checks a deployment that was written elsewhere. */
+  static Deployment passed(Deployment received, OptionalLong supply) {
+    Bytes bytes =
+        received
+            .programBytes()
+            .orElseThrow(() -> new MalformedException("its program is not attached"));
+    if (!(Checker.check(bytes.array()) instanceof VerifiedProgram program)) {
+      throw new MalformedException("its program does not check");
+    }
+    require(Call.of(received.intent(), program).orThrow(), supply);
+    return received.allowingFaults();
+  }
 
   static void require(Call call, OptionalLong supply) {
     var pins = call.intent().imports().stream().map(Import::pin).toList();

@@ -50,6 +50,8 @@ public final class Draft {
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
   private OptionalLong supply = OptionalLong.empty();
+  private OptionalLong ceiling = OptionalLong.empty();
+  private boolean hasNoCeiling;
   private boolean allowsFaults;
 
   public Draft(Domain network, VerifiedProgram program) {
@@ -171,6 +173,38 @@ public final class Draft {
     return this;
   }
 
+  /**
+   * The most that the paying purse puts up: fuel, draws and deposit together. The ledger refuses a
+   * deployment that asks for more. The network must have reached rules 8. Left out, a call whose
+   * sponsor gives only fuel and deposit has {@link Deployment#SPONSORED_TOKENS}.
+   */
+  public Draft ceiling(long tokens) {
+    ceiling = OptionalLong.of(tokens);
+    hasNoCeiling = false;
+    return this;
+  }
+
+  /** For a network before rules 8. Nothing then bounds what a sponsor puts up. */
+  public Draft withoutCeiling() {
+    ceiling = OptionalLong.empty();
+    hasNoCeiling = true;
+    return this;
+  }
+
+  /**
+   * Applies the checks of {@link #build} to a deployment that was written elsewhere.
+   *
+   * @return the same deployment, which co-signers can now sign
+   */
+  public static Deployment checked(Deployment received) {
+    return CallChecks.passed(received, OptionalLong.empty());
+  }
+
+  /** The same, on a network with that {@link #supply}. */
+  public static Deployment checked(Deployment received, long supply) {
+    return CallChecks.passed(received, OptionalLong.of(supply));
+  }
+
   /** Signs what the checks on plain contracts refuse, as {@code deploy --allow-faults} does. */
   public Draft allowingFaults() {
     allowsFaults = true;
@@ -196,6 +230,11 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
+    if (ceiling.isPresent()) {
+      intent = intent.withCeiling(ceiling.getAsLong());
+    } else if (!hasNoCeiling && awaitsOnlyFuel(intent)) {
+      intent = intent.withCeiling(Deployment.SPONSORED_TOKENS);
+    }
     PurseNames.requireMeant(program.program(), intent, purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {
@@ -212,6 +251,15 @@ public final class Draft {
     return deployment;
   }
 
+  /** Whether someone other than the caller pays, and has not agreed to more than that. */
+  private boolean awaitsOnlyFuel(Intent intent) {
+    Purse payer = intent.purses().getFirst();
+    List<PublicKey> owners = payer.policy().keys();
+    return !owners.contains(intent.signers().getFirst())
+        && funders.stream().noneMatch(it -> owners.contains(it.publicKey()))
+        && header.draws().stream().noneMatch(it -> intent.purses().get(it.purse()).equals(payer));
+  }
+
   private static Data valueOf(Hash address) {
     return new Data.Blob(Bytes.wrap(address.toBytes()));
   }
@@ -222,7 +270,7 @@ public final class Draft {
       return given;
     }
     Purse callers = Purse.of(signers.getFirst());
-    return PurseNames.resolve(name, program.hash(), plain -> purses.getOrDefault(plain, callers));
+    return PurseNames.resolve(name, program, plain -> purses.getOrDefault(plain, callers));
   }
 
   private List<String> parameterNames() {

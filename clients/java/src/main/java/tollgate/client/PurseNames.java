@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Program;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
@@ -27,7 +27,7 @@ public final class PurseNames {
    *
    * @param plain gives the purse of a name with no such parts
    */
-  public static Purse resolve(String name, Hash program, Function<String, Purse> plain) {
+  public static Purse resolve(String name, VerifiedProgram program, Function<String, Purse> plain) {
     List<String> parts = JOINT.splitAsStream(name).toList();
     List<String> owners = parts.stream().filter(part -> !part.startsWith(THIS_PROGRAM)).toList();
     if (owners.equals(List.of(name))) {

@@ -22,24 +22,30 @@ public final class Deployment {
   /** The limit on the whole encoding, program included. */
   public static final int BYTES_MAX = 64 * 1024;
 
+  /** What a sponsor puts up at most for one deployment, unless it names another sum. */
+  public static final long SPONSORED_TOKENS = 10_000;
+
+  private enum Origin {
+    OWN,
+    /** Read from bytes, which anyone may have written. */
+    RECEIVED,
+    /** Received, and its program has been checked since, or the checks were waived. */
+    VOUCHED_FOR
+  }
+
   private final Intent intent;
   // One for each signer, and empty until that signer has signed.
   private final List<Bytes> signatures;
   // Empty when the program goes by its hash alone.
   private final Bytes programBytes;
-  // Whether it was read from bytes, which anyone may have written.
-  private final boolean isReceived;
+  private final Origin origin;
 
   // Known if it was decoded, and otherwise computed on demand. A race only repeats work.
   private @Nullable Hash id;
 
   private Deployment(
-      Intent intent,
-      List<Bytes> signatures,
-      Bytes programBytes,
-      @Nullable Hash id,
-      boolean isReceived) {
-    this.isReceived = isReceived;
+      Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id, Origin origin) {
+    this.origin = origin;
     this.intent = intent;
     this.signatures = signatures;
     this.programBytes = programBytes;
@@ -52,7 +58,7 @@ public final class Deployment {
         Collections.nCopies(intent.signers().size(), Bytes.EMPTY),
         Bytes.EMPTY,
         null,
-        /* isReceived= */ false);
+        Origin.OWN);
   }
 
   /**
@@ -85,7 +91,7 @@ public final class Deployment {
         List.of(signatures),
         program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program),
         id,
-        /* isReceived= */ true);
+        Origin.RECEIVED);
   }
 
   public Encoder encode(Encoder out) {
@@ -131,7 +137,7 @@ public final class Deployment {
   }
 
   public Deployment withProgram(Bytes bytes) {
-    return new Deployment(intent, signatures, bytes, id, isReceived);
+    return new Deployment(intent, signatures, bytes, id, origin);
   }
 
   public Deployment withoutProgram() {
@@ -148,32 +154,64 @@ public final class Deployment {
    * that was read from bytes, any key gives only that, or its share in a joint purse.
    */
   public Deployment signedBy(SigningKey key) {
-    if (isReceived) {
-      return signedUnless(Sponsorship.excessInAnyRole(this, key.publicKey()), key);
+    if (Sponsorship.isSponsor(intent, key.publicKey())) {
+      return sponsoredBy(key);
     }
-    return Sponsorship.isSponsor(intent, key.publicKey()) ? sponsoredBy(key) : fundedBy(key);
+    if (origin != Origin.OWN) {
+      requireOnlyFuel(Sponsorship.excessInAnyRole(this, key.publicKey()));
+    }
+    return fundedBy(key);
+  }
+
+  /** Signs for the fuel and the deposit alone, up to {@link #SPONSORED_TOKENS}. */
+  public Deployment sponsoredBy(SigningKey key) {
+    return sponsoredBy(key, SPONSORED_TOKENS);
   }
 
   /**
-   * Signs for the fuel and the deposit alone.
+   * Signs for at most so many tokens of fuel and deposit. No program can take more, so it need not
+   * have been checked. Only {@code Long.MAX_VALUE} accepts a deployment with no ceiling.
    *
-   * @throws MalformedException if it would draw on a purse of that key's, or speak for it
+   * @throws MalformedException if it would draw on a purse of that key's, or speak for it, or has
+   *     no ceiling as low as that
    */
-  public Deployment sponsoredBy(SigningKey key) {
-    return signedUnless(Sponsorship.excess(this, key.publicKey()), key);
+  public Deployment sponsoredBy(SigningKey key, long tokensMax) {
+    requireOnlyFuel(Sponsorship.excess(this, key.publicKey()));
+    Require.that(
+        intent.ceiling().orElse(Long.MAX_VALUE) <= tokensMax,
+        "the sponsor signs only a deployment with a ceiling of at most %d tokens. To give more, pass sponsoredBy the most that you will put up"
+            .formatted(tokensMax));
+    return withSignatureOf(key);
   }
 
-  private Deployment signedUnless(Optional<String> excess, SigningKey key) {
+  private static void requireOnlyFuel(Optional<String> excess) {
     if (excess.isPresent()) {
       throw new MalformedException(
           "a sponsor gives only fuel and deposit, but %s. To agree to that, sign with fundedBy"
               .formatted(excess.get()));
     }
-    return fundedBy(key);
   }
 
-  /** Signs for all that the program draws, even as a sponsor. */
+  /**
+   * Signs for all that the program draws, even as a sponsor.
+   *
+   * @throws MalformedException if it was read from bytes, and its program has not been checked
+   */
   public Deployment fundedBy(SigningKey key) {
+    Require.that(
+        origin != Origin.RECEIVED,
+        "this deployment was written elsewhere, and its program may be unsafe. Sign what Draft.checked(deployment) returns, or waive the checks with allowingFaults()");
+    return withSignatureOf(key);
+  }
+
+  /** Lets a deployment that was read from bytes be signed, whatever checks its program fails. */
+  public Deployment allowingFaults() {
+    return origin == Origin.RECEIVED
+        ? new Deployment(intent, signatures, programBytes, id, Origin.VOUCHED_FOR)
+        : this;
+  }
+
+  private Deployment withSignatureOf(SigningKey key) {
     return withSignature(key.publicKey(), Bytes.wrap(key.sign(statement().toBytes())));
   }
 
@@ -186,7 +224,7 @@ public final class Deployment {
     Require.that(signature.length() == PublicKey.SIGNATURE_BYTES, "a signature has 64 bytes");
     List<Bytes> gathered = new ArrayList<>(signatures);
     gathered.set(index, signature);
-    return new Deployment(intent, gathered, programBytes, id, isReceived);
+    return new Deployment(intent, gathered, programBytes, id, origin);
   }
 
   /** The signers who have yet to sign. */

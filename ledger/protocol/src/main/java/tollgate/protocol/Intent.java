@@ -2,10 +2,12 @@ package tollgate.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
@@ -18,6 +20,8 @@ import tollgate.kernel.Limits;
  * @param arguments ground data in the kernel's encoding, read only when the program is known
  * @param signers all must sign; the first is the deployer, and any that no purse needs only consent
  * @param purses the payer of the fuel, then the program's purse parameters
+ * @param ceiling the most that the paying purse puts up: fuel, draws and deposit together. What any
+ *     other purse puts up follows from the program and its arguments
  */
 public record Intent(
     Domain domain,
@@ -27,8 +31,14 @@ public record Intent(
     Bytes arguments,
     List<PublicKey> signers,
     List<Purse> purses,
-    List<Import> imports) {
+    List<Import> imports,
+    OptionalLong ceiling) {
   public static final int VERSION = 1;
+
+  /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
+  public static final int CLAUSES_VERSION = 2;
+
+  private static final int CEILING_CLAUSE = 1;
 
   /** The signers of a deployment. */
   public static final int SIGNERS_MAX = 16;
@@ -48,6 +58,7 @@ public record Intent(
     Require.count(signers, 1, SIGNERS_MAX, "signers");
     Require.count(purses, 1, PURSES_MAX, "purses");
     Require.count(imports, 0, IMPORTS_MAX, "imports");
+    Require.that(ceiling.orElse(0) >= 0, "a ceiling is not negative");
     for (int i = 1; i < signers.size(); i++) {
       Require.that(signers.indexOf(signers.get(i)) == i, "a signer is listed twice");
     }
@@ -58,7 +69,11 @@ public record Intent(
   }
 
   public static Intent decode(Decoder in) {
-    in.version(VERSION, "the deployment");
+    int version = in.u8();
+    if (version != VERSION && version != CLAUSES_VERSION) {
+      throw new MalformedException(
+          "the deployment has version " + version + ", and only versions 1 and 2 are known");
+    }
     Domain domain = new Domain(in.hash(), in.nat());
     Window window = Window.decode(in);
     long nonce = in.fixed64();
@@ -67,12 +82,41 @@ public record Intent(
     List<PublicKey> signers = in.list(SIGNERS_MAX, PublicKey::decode);
     List<Purse> purses = in.list(PURSES_MAX, next -> Purse.decode(next, signers));
     List<Import> imports = in.list(IMPORTS_MAX, Import::decode);
-    return new Intent(domain, window, nonce, program, arguments, signers, purses, imports);
+    OptionalLong ceiling = version == VERSION ? OptionalLong.empty() : decodeClauses(in);
+    return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, ceiling);
+  }
+
+  private static OptionalLong decodeClauses(Decoder in) {
+    Require.that(in.nat() == 1 && in.u8() == CEILING_CLAUSE, "the only known clause is a ceiling");
+    return OptionalLong.of(in.nat());
+  }
+
+  public int version() {
+    return ceiling.isPresent() ? CLAUSES_VERSION : VERSION;
+  }
+
+  /** The same with a ceiling, and so with another id. It needs rules 8. */
+  public Intent withCeiling(long tokens) {
+    return new Intent(
+        domain,
+        window,
+        nonce,
+        program,
+        arguments,
+        signers,
+        purses,
+        imports,
+        OptionalLong.of(tokens));
+  }
+
+  /** Whether its signers agreed that the paying purse may put up so many tokens. */
+  public boolean letsPayerPutUp(long tokens) {
+    return tokens <= ceiling.orElse(Long.MAX_VALUE);
   }
 
   public Encoder encode(Encoder out) {
-    out.u8(VERSION).hash(domain.networkId()).nat(domain.epoch());
-    return window
+    out.u8(version()).hash(domain.networkId()).nat(domain.epoch());
+    window
         .encode(out)
         .fixed64(nonce)
         .hash(program)
@@ -80,6 +124,7 @@ public record Intent(
         .list(signers, PublicKey::encode)
         .list(purses, (purse, next) -> purse.encode(next, signers))
         .list(imports, Import::encode);
+    return ceiling.isEmpty() ? out : out.nat(1).u8(CEILING_CLAUSE).nat(ceiling.getAsLong());
   }
 
   public Bytes toBytes() {
@@ -151,7 +196,16 @@ public record Intent(
     }
 
     public Intent build() {
-      return new Intent(domain, window, nonce, program, arguments, signers, purses, imports);
+      return new Intent(
+          domain,
+          window,
+          nonce,
+          program,
+          arguments,
+          signers,
+          purses,
+          imports,
+          OptionalLong.empty());
     }
   }
 }

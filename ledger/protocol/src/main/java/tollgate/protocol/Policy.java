@@ -7,6 +7,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
+import tollgate.kernel.check.VerifiedProgram;
 
 /**
  * Who may spend a purse: any {@code threshold} of the keys.
@@ -42,9 +43,15 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
     return new Policy(threshold, keys.stream().sorted().toList(), null);
   }
 
-  /** The same keys, good for one program only: {@code #P}. */
-  public Policy onlyFor(Hash programHash) {
-    return new Policy(threshold, keys, programHash);
+  /**
+   * The same keys, good for one program only: {@code #P}. Each deployment chooses the imports, so a
+   * program that has one would bind no one. See journal/ceilings-and-bound-purses.md.
+   */
+  public Policy onlyFor(VerifiedProgram only) {
+    Require.that(
+        only.program().header().imports().isEmpty(),
+        "a purse cannot be bound to a program that has an import, since whoever spends it could put their own code in the import's place. Keep the tokens in a service whose method checks the caller and pays. To spend such a purse that an earlier release made, give its file");
+    return new Policy(threshold, keys, only.hash());
   }
 
   public Hash hash() {

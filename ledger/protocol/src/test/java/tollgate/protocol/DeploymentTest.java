@@ -47,6 +47,10 @@ class DeploymentTest {
     return deployment;
   }
 
+  private static Policy boundTo(Hash program) {
+    return new Policy(2, TWO_OF_THREE.keys(), program);
+  }
+
   private static String code(Verdict<?> verdict) {
     return verdict instanceof Verdict.Rejected<?>(Invalid reason) ? reason.code() : "valid";
   }
@@ -59,7 +63,7 @@ class DeploymentTest {
   @Test
   void whateverDecodesHasTheIdOfItsIntent() {
     Intent intent =
-        spending(TWO_OF_THREE.onlyFor(PROGRAM_HASH), 2, 0)
+        spending(boundTo(PROGRAM_HASH), 2, 0)
             .purse(Purse.of(user(0)))
             .importing(new Import(Hash.ZERO, "λ/a", Hash.ZERO))
             .build();
@@ -92,10 +96,12 @@ class DeploymentTest {
     assertThat(authorize(received)).isEqualTo("missing-signature");
 
     Deployment whole =
-        Deployment.read(received.fundedBy(key(2)).withProgram(PROGRAM).toBytes()).orThrow();
+        Deployment.read(received.allowingFaults().fundedBy(key(2)).withProgram(PROGRAM).toBytes())
+            .orThrow();
     assertThat(authorize(whole)).isEqualTo("valid");
     assertThat(whole.id()).isEqualTo(intent.id());
-    assertThatThrownBy(() -> whole.signedBy(key(1))).hasMessageContaining("not a signer");
+    assertThatThrownBy(() -> whole.allowingFaults().signedBy(key(1)))
+        .hasMessageContaining("not a signer");
   }
 
   @Test
@@ -109,10 +115,9 @@ class DeploymentTest {
 
   @Test
   void aPurseBoundToAProgramIsAnotherPurseAndRefusesOthers() {
-    assertThat(authorize(signed(TWO_OF_THREE.onlyFor(PROGRAM_HASH), 0, 1))).isEqualTo("valid");
-    assertThat(authorize(signed(TWO_OF_THREE.onlyFor(Hash.ZERO), 0, 1)))
-        .isEqualTo("program-forbidden");
-    assertThat(TWO_OF_THREE.onlyFor(PROGRAM_HASH).hash()).isNotEqualTo(TWO_OF_THREE.hash());
+    assertThat(authorize(signed(boundTo(PROGRAM_HASH), 0, 1))).isEqualTo("valid");
+    assertThat(authorize(signed(boundTo(Hash.ZERO), 0, 1))).isEqualTo("program-forbidden");
+    assertThat(boundTo(PROGRAM_HASH).hash()).isNotEqualTo(TWO_OF_THREE.hash());
   }
 
   @Test

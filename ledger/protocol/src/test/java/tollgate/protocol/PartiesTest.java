@@ -19,7 +19,7 @@ final class PartiesTest {
             Purse.of(first),
             Purse.of(PublicKey.of(Hash.ofText("no signer"))),
             new Purse(Policy.ownedBy(first), "savings"),
-            new Purse(Policy.ownedBy(first).onlyFor(Hash.ZERO), ""),
+            new Purse(new Policy(1, List.of(first), Hash.ZERO), ""),
             new Purse(Policy.of(1, List.of(first, second)), ""));
     Intent.Builder intent =
         Intent.builder(new Domain(Hash.ZERO, 0), Hash.ZERO, new Window(0, 1), 0)

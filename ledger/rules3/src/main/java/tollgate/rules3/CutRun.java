@@ -111,9 +111,7 @@ final class CutRun {
 
   /** Release 0.3.0 cannot read its window or its program, and so leaves it out of the cut. */
   private boolean isTooNew(CheckedCut.Entry entry) {
-    return entry.authorized().deployment().window().isLong()
-        || (entry.attached() != null
-            && entry.attached().version() > books.rules().programVersionMax());
+    return entry.authorized().deployment().window().isLong() || books.rules().isTooNew(entry);
   }
 
   /** Adds the entry to the candidates, or says why not. */

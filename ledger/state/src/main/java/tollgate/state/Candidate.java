@@ -18,6 +18,7 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
 import tollgate.runtime.DirectCall;
 
@@ -84,6 +85,19 @@ record Candidate(
     return call.drawsAssets()
         ? all.subList(0, all.size() - call.instance().assetDemand().size())
         : all;
+  }
+
+  /**
+   * Why it asks more of its payer than was signed for, if it does, by a tag that all clients read.
+   */
+  @Nullable Refusal refusalByCeiling() {
+    return call.intent().letsPayerPutUp(demand.tokens(0))
+        ? null
+        : new Refusal.NoRoom(
+            "the "
+                + demand.tokens(0)
+                + " tokens that this asks of its payer under the signed ceiling of "
+                + call.intent().ceiling().orElseThrow());
   }
 
   Surcharge surcharge() {

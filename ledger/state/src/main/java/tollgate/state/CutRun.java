@@ -274,7 +274,7 @@ final class CutRun {
   /** Marks a call as judged and gives it a first receipt, unless its id cannot be paid for. */
   private boolean bind(Call call, Remainders remainders) {
     KeptId kept = pricing.keptIdOf(call);
-    if (!keepUnrun(kept, remainders)) {
+    if (!keepUnrun(call, kept, remainders)) {
       return false;
     }
     if (kept == null) {
@@ -285,11 +285,12 @@ final class CutRun {
   }
 
   /** No id is kept for long for nothing. Returns whether its payer can put up what that takes. */
-  private boolean keepUnrun(@Nullable KeptId kept, Remainders remainders) {
+  private boolean keepUnrun(Call call, @Nullable KeptId kept, Remainders remainders) {
     if (kept == null) {
       return true;
     }
-    if (!remainders.take(kept.payer(), kept.tokens())) {
+    if (!call.intent().letsPayerPutUp(kept.tokens())
+        || !remainders.take(kept.payer(), kept.tokens())) {
       return false;
     }
     keptUnrun.add(kept.id());
@@ -357,7 +358,7 @@ final class CutRun {
   /** If its id cannot be paid for, it is not judged. */
   private void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
     Candidate.Origin origin = candidate.origin();
-    if (keepUnrun(candidate.deposit().keptId(), remainders)) {
+    if (keepUnrun(candidate.call(), candidate.deposit().keptId(), remainders)) {
       markJudged(candidate);
       notRun.add(writer.refused(candidate, refusal));
     } else if (origin == null) {

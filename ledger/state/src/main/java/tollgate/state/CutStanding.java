@@ -91,6 +91,10 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
+    Refusal tooDear = candidate.refusalByCeiling();
+    if (tooDear != null) {
+      return refuse(tooDear);
+    }
     Refusal frozen = draws.refusalOf(candidate);
     if (frozen != null) {
       return refuse(frozen);

@@ -110,8 +110,7 @@ final class Entries {
     for (CheckedCut.Lane lane : whole.lanes()) {
       List<CheckedCut.Entry> kept = new ArrayList<>(lane.entries().size());
       for (CheckedCut.Entry entry : lane.entries()) {
-        VerifiedProgram program = entry.attached();
-        if (program != null && program.version() > books.rules().programVersionMax()) {
+        if (books.rules().isTooNew(entry)) {
           tooNew.add(new Dropped(lane.index(), entry.authorized(), Dropped.Reason.INVALID));
         } else {
           kept.add(entry);

@@ -13,6 +13,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Migration;
 import tollgate.machine.state.Written;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -22,6 +23,8 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
     implements Rules {
   /** Earlier rules take no program that could make a service, so all that concerns them is idle. */
   private static final Gate RUNS_SERVICES = Gate.since(6);
+
+  private static final Gate READS_CEILINGS = Gate.since(8);
 
   /** A version of programs that is added later must be for later rules alone. */
   public GatedRules(Edition edition, Budget budget, Tariff tariff) {
@@ -40,6 +43,11 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
   @Override
   public int version() {
     return edition.version();
+  }
+
+  @Override
+  public int intentVersionMax() {
+    return edition.has(READS_CEILINGS) ? Intent.CLAUSES_VERSION : Intent.VERSION;
   }
 
   @Override

@@ -2,6 +2,7 @@ package tollgate.state;
 
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.CutSize;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
@@ -19,6 +20,18 @@ public interface Rules {
 
   /** The longest validity window that these rules take. A longer one is invalid. */
   long windowMsMax();
+
+  /** The newest version of an intent that these rules read. */
+  default int intentVersionMax() {
+    return Intent.VERSION;
+  }
+
+  /** Whether the release that these rules came with could not read an entry. */
+  default boolean isTooNew(CheckedCut.Entry entry) {
+    VerifiedProgram program = entry.attached();
+    return entry.authorized().deployment().intent().version() > intentVersionMax()
+        || (program != null && program.version() > programVersionMax());
+  }
 
   default CutSize cutSize() {
     return CutSize.ONE_CORE;

@@ -25,7 +25,7 @@ class BoundPurseTest {
   void aProgramWhoseMeaningRestsOnItsSourceStillSpendsItsOwnPurse() throws IOException {
     String hex = Files.readString(Path.of("src/test/resources/built/bound.hex")).strip();
     VerifiedProgram program = Checker.check(HexFormat.of().parseHex(hex)).orThrow();
-    Purse bound = new Purse(Exchange.main(1).policy().onlyFor(program.hash()), "");
+    Purse bound = new Purse(Exchange.main(1).policy().onlyFor(program), "");
     String transfer = Exchange.example("transfer.rho");
     exchange.cut(exchange.deploy(1, transfer, Exchange.address(bound), new Data.Int(900)));
     exchange.switchRules();

@@ -70,7 +70,7 @@ class VectorsTest {
       List.of(
           Purse.of(user(0)),
           new Purse(Policy.of(2, List.of(user(0), user(1), user(2))), "Łódź"),
-          new Purse(Policy.ownedBy(user(1)).onlyFor(PROGRAM), "fuel"));
+          new Purse(new Policy(1, List.of(user(1)), PROGRAM), "fuel"));
 
   private final List<ValidatorKey> validators =
       IntStream.range(0, 4)
@@ -143,6 +143,9 @@ class VectorsTest {
     add(
         "the same, signed by both, with its program",
         half.fundedBy(key(1)).withProgram(Bytes.ofText("a program")));
+    add(
+        "key 0 pays from purse 0, under a ceiling of 300",
+        Deployment.unsigned(plain.withCeiling(300)).fundedBy(key(0)));
   }
 
   private void add(String what, Deployment deployment) {

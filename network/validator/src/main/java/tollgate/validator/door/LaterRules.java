@@ -23,6 +23,10 @@ public final class LaterRules {
           "under this network's rules %d a validity window lasts at most %d minutes"
               .formatted(rules.version(), rules.windowMsMax() / 60_000));
     }
+    if (deployment.intent().version() > rules.intentVersionMax()) {
+      return notYet(
+          "it has a ceiling, which this network's rules %d do not read".formatted(rules.version()));
+    }
     int version =
         deployment.programBytes().map(Bytes::array).map(it -> Byte.toUnsignedInt(it[0])).orElse(0);
     if (version > rules.programVersionMax()) {

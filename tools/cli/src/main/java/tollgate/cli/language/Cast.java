@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 
@@ -50,7 +51,7 @@ final class Cast {
     return Integer.parseInt(matcher.group(1));
   }
 
-  Purse purse(String name, Hash program) {
+  Purse purse(String name, VerifiedProgram program) {
     return PurseNames.resolve(name, program, plain -> Purse.of(key(plain)));
   }
 

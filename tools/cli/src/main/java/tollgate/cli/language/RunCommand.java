@@ -167,7 +167,7 @@ final class RunCommand implements Action {
     programFiles.put(proof.program().hash(), source.path());
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
     List<Purse> purses =
-        header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
+        header.purses().stream().map(it -> cast.purse(it, proof.program())).toList();
     cast.references().forEach(this::named);
     List<Hash> unfunded =
         purses.stream().map(Purse::address).filter(it -> !funded.contains(it)).distinct().toList();

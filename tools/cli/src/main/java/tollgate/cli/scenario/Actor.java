@@ -250,7 +250,7 @@ final class Actor {
           signers.add(key);
           return Purse.of(key.publicKey());
         };
-    header.purses().forEach(name -> intent.purse(PurseNames.resolve(name, program.hash(), purses)));
+    header.purses().forEach(name -> intent.purse(PurseNames.resolve(name, program, purses)));
     if (!unused.isEmpty()) {
       throw new Unmet("the program has no parameter, purse or import " + String.join(", ", unused));
     }

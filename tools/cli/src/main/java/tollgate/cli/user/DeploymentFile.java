@@ -41,8 +41,7 @@ import tollgate.schema.TextFile;
 
 /**
  * A deployment on its way round its signers. The file is also a body that the API takes. It holds
- * the bytes and no description of them, so a signer is shown what will really be signed. Only the
- * deposit, which depends on the network, is its writer's word.
+ * the bytes and no description of them, so a signer is shown what will really be signed.
  */
 final class DeploymentFile {
   private static final String FORMAT = "tollgate-deployment";
@@ -66,12 +65,12 @@ final class DeploymentFile {
     return deployment;
   }
 
-  static void create(Path file, Deployment deployment, Optional<Long> deposit) throws IOException {
-    TextFile.create(file, textOf(deployment, deposit));
+  static void create(Path file, Deployment deployment) throws IOException {
+    TextFile.create(file, textOf(deployment));
   }
 
   static void replace(Path file, Deployment deployment) throws IOException {
-    TextFile.replaceShared(file, textOf(deployment, depositIn(file)));
+    TextFile.replaceShared(file, textOf(deployment));
   }
 
   /** Refuses a deployment that its signers could not make run, were they all to sign. */
@@ -90,10 +89,13 @@ final class DeploymentFile {
   }
 
   /** {@code powers} are the rows from {@link Powers}. */
-  static void show(Console console, Path file, Deployment deployment, List<String> powers)
-      throws IOException {
+  static void show(
+      Console console,
+      Path file,
+      Deployment deployment,
+      Optional<Long> deposit,
+      List<String> powers) {
     Call call = callOf(deployment);
-    Optional<Long> deposit = depositIn(file);
     Intent intent = deployment.intent();
     List<PublicKey> awaited = deployment.awaitedSigners();
     List<Lockup> lockups = Inspection.lockups(call.instance());
@@ -125,6 +127,8 @@ final class DeploymentFile {
             Powers.inJson(powers),
             "deposit",
             deposit,
+            "ceiling",
+            intent.ceiling().stream().boxed().findAny(),
             "canHold",
             lockups,
             "upgradable",
@@ -168,9 +172,8 @@ final class DeploymentFile {
     }
     lines.addAll(powers);
     lines.add(DepositQuote.describe(deposit, call));
-    if (deposit.isPresent()) {
-      lines.add(
-          row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
+    if (intent.ceiling().isPresent()) {
+      lines.add(row("", "That ceiling is signed, and the ledger takes no more"));
     }
     lines.addAll(Cautions.of(call.program(), lockups));
     lines.addAll(ServiceTerms.of(call.instance()).rows(Shown::name));
@@ -230,10 +233,6 @@ final class DeploymentFile {
     return lines;
   }
 
-  private static Optional<Long> depositIn(Path file) throws IOException {
-    return JsonValue.read(file, json -> json.find("deposit").map(JsonValue::nat));
-  }
-
   private static List<String> arguments(Call call, BiFunction<Data, Integer, String> notation) {
     List<Header.Parameter> parameters = call.program().program().header().parameters();
     List<Data> values = call.instance().arguments();
@@ -245,7 +244,7 @@ final class DeploymentFile {
     return arguments;
   }
 
-  static String textOf(Deployment deployment, Optional<Long> deposit) {
+  static String textOf(Deployment deployment) {
     return Json.toIndentedText(
         Json.object(
             "format",
@@ -253,8 +252,6 @@ final class DeploymentFile {
             "version",
             VERSION,
             "deployment",
-            Shapes.base64(deployment.toBytes()),
-            "deposit",
-            deposit));
+            Shapes.base64(deployment.toBytes())));
   }
 }

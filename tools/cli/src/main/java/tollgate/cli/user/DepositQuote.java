@@ -6,6 +6,7 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import tollgate.client.ValidatorApi;
 import tollgate.kernel.Tariff;
 import tollgate.machine.KeptId;
@@ -20,7 +21,44 @@ import tollgate.schema.Status;
 
 /** Tells a signer the most that the payer will put up as a deposit. */
 final class DepositQuote {
+  private static final int FIRST_RULES_WITH_CEILINGS = 8;
+
   private DepositQuote() {}
+
+  /** An unsigned deployment with its quote as its ceiling, if the network is known to read one. */
+  static Deployment asCeiling(Deployment unsigned, Target target) throws IOException {
+    if (!target.isInReach()
+        || target
+            .askIfInReach(client -> client.read(ValidatorApi::status))
+            .filter(it -> it.rules() >= FIRST_RULES_WITH_CEILINGS)
+            .isEmpty()) {
+      return unsigned;
+    }
+    // An intent that is kept takes a deposit too, so the longest ceiling is priced.
+    Deployment longest = withCeiling(unsigned, Long.MAX_VALUE);
+    Call call = DeploymentFile.callOf(longest);
+    return of(longest, call, target)
+        .map(deposit -> deposit + call.demand().getFirst().tokens())
+        .map(sum -> sum < 0 ? longest : withCeiling(unsigned, sum))
+        .orElse(unsigned);
+  }
+
+  private static Deployment withCeiling(Deployment unsigned, long tokens) {
+    return Deployment.unsigned(unsigned.intent().withCeiling(tokens))
+        .withProgram(unsigned.programBytes().orElseThrow());
+  }
+
+  /** For a file from anyone: what its ceiling leaves, or else the signer's own quote. */
+  static Optional<Long> ofReceived(Deployment deployment, Call call, Target target)
+      throws IOException {
+    OptionalLong ceiling = deployment.intent().ceiling();
+    if (ceiling.isPresent()) {
+      return Optional.of(Math.max(0, ceiling.getAsLong() - call.demand().getFirst().tokens()));
+    }
+    return target.isGiven() && target.network().domain().equals(deployment.intent().domain())
+        ? of(deployment, call, target)
+        : Optional.empty();
+  }
 
   /**
    * Takes every address that it pays to be new. It asks a validator only for what the network file
@@ -72,6 +110,6 @@ final class DepositQuote {
                 it ->
                     "up to %s more from the payer, so %s in all. It comes back as what is kept goes"
                         .formatted(count(it), count(fromPayer + it)))
-            .orElse("not known. To see it, add --dry-run to deploy or submit"));
+            .orElse("not known. To see it, give --network, with a validator in reach"));
   }
 }

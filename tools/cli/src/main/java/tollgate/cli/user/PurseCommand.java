@@ -63,6 +63,12 @@ final class PurseCommand {
     @Nullable Path program;
 
     @Option(
+        names = "--made-earlier",
+        description =
+            "With --only-program: describe a purse that an earlier release made, and that this one refuses as unsafe, in order to empty it.")
+    boolean isEarlier;
+
+    @Option(
         names = "--accept-hex",
         description = "Accept an owner in hexadecimal. If it is wrong, no one can sign for it.")
     boolean acceptsHex;
@@ -84,7 +90,10 @@ final class PurseCommand {
         keys.add(References.publicKey(owner));
       }
       Policy policy = Policy.of(threshold == null ? 1 : threshold, keys);
-      if (program != null) {
+      if (program != null && isEarlier) {
+        Hash hash = BuiltProgram.load(program, Options.DEFAULT).program().hash();
+        policy = new Policy(policy.threshold(), policy.keys(), hash);
+      } else if (program != null) {
         policy = policy.onlyFor(soleSpender(program));
       }
       Purse purse = new Purse(policy, label);
@@ -93,24 +102,31 @@ final class PurseCommand {
     }
 
     /** An open name's toll is part of a program's hash, and whoever listens first sets it. */
-    private static Hash soleSpender(Path program) throws IOException {
+    private static VerifiedProgram soleSpender(Path program) throws IOException {
       BuiltProgram built = BuiltProgram.load(program, Options.DEFAULT);
       if (!built.header().opens().isEmpty()) {
         throw Failure.of(
                 "open-name",
                 program
                     + " uses an open name, so a stranger could stop it from running, and lock the purse")
-            .explained("Use emit(...), or an import, in place of the open name.");
+            .explained("Use emit(...) in place of the open name.");
       }
       if (lacksARegisteredToll(built.program())) {
         throw Failure.of(
                 "toll-unknown",
                 program
                     + " may look up a registered name whose toll it does not offer, which would lock the purse")
-            .explained(
-                "Give the file from: tollgate build --dir NETWORK, with its source. Or use an import.");
+            .explained("Give the file from: tollgate build --dir NETWORK, with its source.");
       }
-      return built.program().hash();
+      if (!built.header().imports().isEmpty()) {
+        throw Failure.of(
+                "unbound-import",
+                program
+                    + " has an import, so whoever spends the purse could put their own code in its place")
+            .explained(
+                "Keep the tokens in a service whose method checks the caller and pays, or bind a program with no import.");
+      }
+      return built.program();
     }
 
     /** Whether these may be the bytes that its source gives when no registry answers. */

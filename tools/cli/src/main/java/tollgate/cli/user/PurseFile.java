@@ -38,7 +38,10 @@ final class PurseFile {
             json.get("keys").list(JsonValue::publicKey));
     Purse purse =
         new Purse(
-            json.find("program").map(JsonValue::hash).map(policy::onlyFor).orElse(policy),
+            new Policy(
+                policy.threshold(),
+                policy.keys(),
+                json.find("program").map(JsonValue::hash).orElse(null)),
             json.get("label").text());
     for (JsonValue said :
         List.of(json.get("address"), json.find("payTo").orElse(json.get("address")))) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,12 +51,18 @@ final class SignCommand implements Action {
       List<String> rows = new ArrayList<>(Powers.rows(call, target, mustAsk));
       Audit audit = flaws.audit(call, target, mustAsk);
       rows.addAll(audit.rows().stream().filter(it -> !rows.contains(it)).toList());
-      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment, audit), rows);
+      Optional<Long> deposit = DepositQuote.ofReceived(deployment, call, target);
+      DeploymentFile.show(
+          console,
+          file,
+          onlyLooks ? deployment : signed(deployment, audit, deposit),
+          deposit,
+          rows);
     }
     return OK;
   }
 
-  private Deployment signed(Deployment checked, Audit audit)
+  private Deployment signed(Deployment checked, Audit audit, Optional<Long> deposit)
       throws IOException, InterruptedException {
     Instant until = Instant.ofEpochMilli(checked.window().untilMs());
     if (Instant.now().isAfter(until)) {
@@ -71,7 +78,7 @@ final class SignCommand implements Action {
       throw Flaws.failureOf(audit.flaw().get()).explained(Flaws.ADVICE);
     }
     try (Turn turn = Turn.at(file)) {
-      Deployment deployment = DeploymentFile.read(turn.file());
+      Deployment deployment = DeploymentFile.read(turn.file()).allowingFaults();
       if (!deployment.id().equals(checked.id())) {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
@@ -80,6 +87,9 @@ final class SignCommand implements Action {
       }
       for (String key : sponsors) {
         deployment = SponsorLimit.sponsor(deployment, References.key(key));
+      }
+      if (deposit.isEmpty()) {
+        sponsorLimit.checkUnknownDeposit(checked, deployment);
       }
       DeploymentFile.replace(turn.file(), deployment);
       return deployment;

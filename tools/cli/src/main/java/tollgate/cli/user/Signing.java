@@ -151,7 +151,7 @@ final class Signing {
   }
 
   Draft draft(Draft draft, Party party) throws IOException {
-    draft.window(window(party)).allowingFaults();
+    draft.window(window(party)).allowingFaults().withoutCeiling();
     party.keys().forEach(key -> draft.coSigner(key.publicKey()));
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);
@@ -159,7 +159,10 @@ final class Signing {
   }
 
   int finish(Deployment unsigned, Party party, Console console) throws IOException {
-    Deployment deployment = unsigned;
+    Deployment deployment =
+        out != null && party.awaitsSigners()
+            ? DepositQuote.asCeiling(unsigned, sending.target)
+            : unsigned;
     for (SigningKey key : party.keys()) {
       deployment = sponsorLimit.sign(deployment, key);
     }
@@ -190,8 +193,8 @@ final class Signing {
       return sending.sendNew(deployment, console);
     }
     List<String> powers = Powers.rows(call, sending.target, false);
-    DeploymentFile.create(out, deployment, deposit);
-    DeploymentFile.show(console, out, deployment, powers);
+    DeploymentFile.create(out, deployment);
+    DeploymentFile.show(console, out, deployment, deposit, powers);
     return Action.OK;
   }
 

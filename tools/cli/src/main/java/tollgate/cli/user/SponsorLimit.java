@@ -32,6 +32,22 @@ final class SponsorLimit {
     return unless(Sponsorship.excess(deployment, key.publicKey()), deployment, key);
   }
 
+  /** For a file whose deposit nothing bounds, before its new signatures are saved. */
+  void checkUnknownDeposit(Deployment before, Deployment signed) {
+    boolean hasPayerSigned =
+        signed.intent().purses().getFirst().policy().keys().stream()
+            .anyMatch(
+                it ->
+                    before.awaitedSigners().contains(it) && !signed.awaitedSigners().contains(it));
+    if (hasPayerSigned && !allowsDraws) {
+      throw Failure.of(
+              "deposit-unknown",
+              "this key would pay a deposit that is not known, since the file has no ceiling")
+          .explained(
+              "Nothing was signed. Give the network's file with --network. For a plain program with imports, a validator must be in reach too.");
+    }
+  }
+
   private static Deployment unless(Optional<String> excess, Deployment deployment, SigningKey key) {
     if (excess.isPresent()) {
       throw Failure.of(

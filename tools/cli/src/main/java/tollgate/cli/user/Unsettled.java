@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Optional;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.protocol.Deployment;
@@ -21,7 +20,7 @@ final class Unsettled {
 
   static Path keep(Deployment deployment) throws IOException {
     Path file = fileOf(deployment.id());
-    TextFile.createPrivate(file, DeploymentFile.textOf(deployment, Optional.empty()));
+    TextFile.createPrivate(file, DeploymentFile.textOf(deployment));
     return file;
   }
 

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,7 +116,7 @@ class DeceptionTest {
     var draft =
         new ServiceMethod(new Import(name, id), pay).draft(NetworkFile.read(desk.net()).domain());
     draft.signedBy(DevelopmentPurses.key(1)).argument("amount", 1).argument("invoice", 900);
-    DeploymentFile.create(folder.resolve("bill.json"), draft.build(), Optional.empty());
+    DeploymentFile.create(folder.resolve("bill.json"), draft.build());
     assertThat(desk.run("sign bill.json --network net --json").out()).contains("unknown-import");
   }
 

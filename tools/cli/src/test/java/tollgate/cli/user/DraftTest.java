@@ -10,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.load.workload.Example;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
@@ -54,6 +55,18 @@ class DraftTest {
     assertThatThrownBy(draft.argument("due", 1_900_000_000)::build)
         .hasMessageContaining("bad-time");
     assertThat(draft.allowingFaults().build().intent().signers()).hasSize(1);
+  }
+
+  @Test
+  void norIsItCoSigned() {
+    var late = DevelopmentPurses.key(1);
+    Draft draft = pot().argument("rate", 1).coSigner(late.publicKey()).allowingFaults();
+    Deployment flawed = Deployment.read(draft.argument("parts", 0).build().toBytes()).orThrow();
+    assertThatThrownBy(() -> flawed.signedBy(late)).hasMessageContaining("Draft.checked");
+    assertThatThrownBy(() -> flawed.fundedBy(late)).hasMessageContaining("Draft.checked");
+    assertThatThrownBy(() -> Draft.checked(flawed)).hasMessageContaining("divides by 0");
+    Deployment sound = Deployment.read(draft.argument("parts", 2).build().toBytes()).orThrow();
+    assertThat(Draft.checked(sound).signedBy(late).awaitedSigners()).isEmpty();
   }
 
   /** By then most calls are only compared with the program's ranges. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,9 +76,54 @@ class SponsoringTest {
   @Test
   void fuelAloneIsSponsored() throws IOException {
     deploy(FROM_WALLET, "--key dev:1 --payer main.purse");
-    assertThat(written().signedBy(SPONSOR).awaitedSigners()).isEmpty();
-    desk.run("sign out.json --sponsor dev:2");
+    // With no validator in reach, the file got no ceiling.
+    assertThat(written().sponsoredBy(SPONSOR, Long.MAX_VALUE).awaitedSigners()).isEmpty();
+    desk.run("sign out.json --sponsor dev:2 --network net");
     assertThat(written().awaitedSigners()).isEmpty();
+  }
+
+  @Test
+  void theDepositThatIsShownIsNotTheFilesWord() throws IOException {
+    deploy(
+        "new kept in { publish kept | contract kept() = { Nil } }",
+        "--key dev:1 --payer main.purse");
+    String shown = desk.run("sign out.json --network net").out();
+    Path file = folder.resolve("out.json");
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("(,\\s*\"deposit\": \\d+)?\\s*}", ", \"deposit\": 1}"));
+    assertThat(desk.run("sign out.json --network net").out()).contains("in all").isEqualTo(shown);
+  }
+
+  @Test
+  void aDepositThatNothingBoundsIsNotSponsored() throws IOException {
+    Draft elsewhere =
+        DraftTest.payment()
+            .validFor(Duration.ofMinutes(5))
+            .argument("to", Purse.of(USER.publicKey()))
+            .purse(Draft.PAYER, Purse.of(SPONSOR.publicKey()));
+    assertThat(elsewhere.build().intent().ceiling()).hasValue(Deployment.SPONSORED_TOKENS);
+    DeploymentFile.create(folder.resolve("out.json"), elsewhere.withoutCeiling().build());
+    assertThatThrownBy(() -> written().sponsoredBy(SPONSOR)).hasMessageContaining("ceiling");
+    assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("ceiling");
+    assertThatThrownBy(() -> written().sponsoredBy(SPONSOR, 500)).hasMessageContaining("ceiling");
+    assertThatThrownBy(() -> elsewhere.ceiling(501).build().sponsoredBy(SPONSOR, 500))
+        .hasMessageContaining("ceiling");
+    assertThat(elsewhere.ceiling(500).build().sponsoredBy(SPONSOR, 500).awaitedSigners()).isEmpty();
+    assertThat(desk.run("sign out.json --json --sponsor dev:2").errorCode())
+        .isEqualTo("deposit-unknown");
+  }
+
+  @Test
+  void aPurseIsNotBoundToAProgramWhoseImportsItsSpenderChooses() throws IOException {
+    Files.writeString(
+        folder.resolve("limit.rho"), "service \"limit\" ends never { method spend() { } }");
+    Files.writeString(
+        folder.resolve("it.rho"),
+        "import service limit from \"limit.rho\"\npurse wallet\natomic as wallet { limit.spend() }");
+    assertThat(
+            desk.run("purse new bot.purse --owner dev:1 --only-program it.rho --json").errorCode())
+        .isEqualTo("unbound-import");
   }
 
   @Test

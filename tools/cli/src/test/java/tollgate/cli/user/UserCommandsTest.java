@@ -355,7 +355,7 @@ class UserCommandsTest {
 
   @Test
   void aPurseForOneProgramIsClosedToOthers() {
-    desk.run("purse new bids.purse --owner dev:32 --label bids --only-program examples/bid.rho");
+    desk.run("purse new bids.purse --owner dev:32 --label bids --only-program examples/escrow.rho");
     assertThat(desk.run("transfer 100 --from dev:32 --to bids.purse").exitCode()).isZero();
     Call call = desk.run("transfer 1 --from bids.purse --key dev:32 --to dev:33 --json");
     assertThat(call.exitCode()).isEqualTo(1);

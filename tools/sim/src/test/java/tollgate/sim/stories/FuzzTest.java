@@ -167,7 +167,7 @@ class FuzzTest {
     var key = DevelopmentPurses.key(user);
     return Deployment.read(bytes) instanceof Verdict.Valid<Deployment>(var read)
             && read.intent().signers().contains(key.publicKey())
-        ? read.fundedBy(key).toBytes()
+        ? read.allowingFaults().fundedBy(key).toBytes()
         : bytes;
   }
 
