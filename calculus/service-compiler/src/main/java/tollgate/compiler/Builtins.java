@@ -10,6 +10,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
@@ -34,7 +35,7 @@ final class Builtins {
               toAddress(text); toPublicKey(text); hexToBytes(text); toNat(number); toInt(number);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(hash, signature, key);
-              address(service); estate(id, height, heir);
+              address(service); estate(id, height, heir); estate(address, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect();
               mint(asset, amount); burn(stack); freeze(asset, address, isFrozen)"""
@@ -45,6 +46,9 @@ final class Builtins {
 
   /** A cut's time, for the next 146 million years. So {@code now() + DAY} fits an Int. */
   private static final SourceType CLOCK = SourceType.INT.narrowed(Range.of(0, 1L << 62));
+
+  /** It tells {@link Primitive#ESTATE} that its id is the address itself. */
+  private static final Term NO_HEIGHT = new Term.Literal(new Data.Int(-1));
 
   /** A sign and the digits of 2^255. */
   private static final int NUMERAL_BYTES_MAX = 78;
@@ -187,9 +191,11 @@ final class Builtins {
 
   private Value estate() {
     body.effects.change(call, "`estate`");
-    Term id = body.expect(arguments.get(0), SourceType.ANY_BYTES);
-    Term height = body.expect(arguments.get(1), SourceType.NAT);
-    Term heir = body.expect(arguments.get(2), SourceType.ADDRESS);
+    boolean isByAddress = arguments.size() == 2;
+    Term id =
+        body.expect(arguments.get(0), isByAddress ? SourceType.ADDRESS : SourceType.ANY_BYTES);
+    Term height = isByAddress ? NO_HEIGHT : body.expect(arguments.get(1), SourceType.NAT);
+    Term heir = body.expect(arguments.getLast(), SourceType.ADDRESS);
     if (heir instanceof Term.Apply it && it.op() == Primitive.SELF) {
       body.globals.wayOut.paySelf(call.at(), body.globals.types.stack(call.asset()));
     }

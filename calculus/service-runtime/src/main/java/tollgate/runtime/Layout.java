@@ -36,6 +36,24 @@ final class Layout {
 
   private static final byte[] TIMERS_PREFIX = {TIMERS};
 
+  /**
+   * The value under {@link #WINDING_UP_KEY}. It is empty at first.
+   *
+   * @param hasWaited whether the service has put off leaving for a cut
+   * @param lastAsset that of the last account that its {@link Estate} has dealt with, or zeros
+   */
+  record WindingUp(boolean hasWaited, Hash lastAsset) {
+    static WindingUp of(byte[] bytes) {
+      return new WindingUp(
+          bytes.length > 0 && bytes[0] == 1, bytes.length > 1 ? Hash.read(bytes, 1) : Hash.ZERO);
+    }
+
+    byte[] toBytes() {
+      Encoder out = new Encoder(1 + Hash.BYTES).u8(hasWaited ? 1 : 0);
+      return (lastAsset.equals(Hash.ZERO) ? out : out.hash(lastAsset)).toArray();
+    }
+  }
+
   /** A row's value, and whose deposit it has. */
   record Row(Hash depositor, Value value) {
     static Row of(byte[] bytes) {

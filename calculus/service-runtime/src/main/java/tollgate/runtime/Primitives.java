@@ -94,7 +94,9 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
       case ESTATE ->
           new Fault(
               Fault.Reason.NO_RIGHT,
-              "that is not the id, the height and the heir of a service that has gone, or either is frozen, or this call has collected too many");
+              transaction.cut.has(Estate.TAKES_EVERY_ASSET) && Functions.clamp(x[2], -1, 0) < 0
+                  ? "none of that asset waits at that address for that heir, or either is frozen"
+                  : "that is not the id, the height and the heir of a service that has gone, or either is frozen, or this call has collected too many");
       default -> Functions.failure(op, x);
     };
   }
@@ -149,6 +151,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     };
   }
 
+  /** With a negative height, the id is the address of an account that names its heir. */
   private @Nullable Value estate(
       @Nullable Hash asset, @Nullable Hash id, Value birth, @Nullable Hash heir) {
     ServiceCut cut = transaction.cut;
@@ -156,13 +159,13 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     if (asset == null
         || id == null
         || heir == null
-        || height < 0
+        || (height < 0 && !Estate.waitsFor(cut, asset, id, heir))
         || height == cut.height
         || cut.services.catalog.has(id)
         || !transaction.accounts.hasRoomForEstate()) {
       return null;
     }
-    Hash address = Charter.addressOf(id, height, heir);
+    Hash address = height < 0 ? id : Charter.addressOf(id, height, heir);
     return transaction.payHeir(asset, address, heir) ? Value.of(address) : null;
   }
 

@@ -30,6 +30,7 @@ import tollgate.machine.state.Cost;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Weight;
 import tollgate.runtime.asset.AssetCut;
+import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
@@ -65,6 +66,9 @@ public final class ServiceCut {
 
   /** The rehomed stacks that this cut's timers and ends have stored. */
   final Map<Handovers.Place, Handovers.Left> leftByTurns = new HashMap<>();
+
+  /** The purses that they have paid in any asset, if an {@link Estate} needs to know. */
+  final Set<Hash> paidAssetsByTurns = new HashSet<>();
 
   private final World world;
   private final HashIndex touched = new HashIndex(16);
@@ -143,13 +147,22 @@ public final class ServiceCut {
       long startTicks = ticks();
       int weight = agenda.dueWeight(service, timeMs);
       do {
-        new Turn(this, service).take().ifPresent(results::add);
+        new Turn(this, service).take().map(this::notePayees).ifPresent(results::add);
         service = current(service);
       } while (ticks() < startTicks + Agenda.quantumTicks(weight)
           && !hasFullReceipt
           && agenda.dueWeight(service, timeMs) <= weight
           && !isAwaited(service));
     }
+  }
+
+  private Result notePayees(Result turn) {
+    for (AssetMove move : turn.assets()) {
+      if (move.kind() == AssetMove.Kind.CREDIT && has(Estate.TAKES_EVERY_ASSET)) {
+        paidAssetsByTurns.add(move.purse());
+      }
+    }
+    return turn;
   }
 
   /** Its timers are then late, which is better than that their sends fail. */

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,8 +21,8 @@ import tollgate.runtime.value.Value;
 /**
  * The next thing that a service has to do by itself. Its timers fire in order, and an upgrade takes
  * its place among them. Once it has ended and those due by then have fired, {@code on end} runs.
- * Then all that it holds goes home in slices, which run none of its code, and last its balance goes
- * to its heir.
+ * Then all that it holds goes home in slices, which run none of its code, and last its accounts and
+ * its balance go to its heir.
  */
 final class Turn {
   private static final Gate TIMERS_KEEP_TO_CAPACITY = Gate.since(7);
@@ -38,9 +37,6 @@ final class Turn {
 
   private static final long RETRY_MS_MIN = 250;
   private static final long RETRY_MS_MAX = 60_000;
-
-  /** The value under {@link Layout#WINDING_UP_KEY} once the service has waited to leave. */
-  private static final byte[] HAS_WAITED = {1};
 
   private final ServiceCut cut;
   private final Deployed service;
@@ -62,29 +58,36 @@ final class Turn {
     Agenda agenda = cut.services.agenda;
     agenda.remove(service);
     byte[] windingUp = state.get(Layout.WINDING_UP_KEY);
-    boolean isWindingUp = windingUp != null;
-    if (!isWindingUp || state.ceiling(Layout.CONTENTS) != null) {
-      Optional<Result> result = isWindingUp ? Optional.of(sendSliceHome()) : runCode();
+    if (windingUp == null || state.ceiling(Layout.CONTENTS) != null) {
+      Optional<Result> result = windingUp != null ? Optional.of(sendSliceHome()) : runCode();
       agenda.file(cut.current(service), nextMs);
       return result;
     }
-    if (isBeingPaid() && !Arrays.equals(windingUp, HAS_WAITED)) {
+    Layout.WindingUp progress = Layout.WindingUp.of(windingUp);
+    if (isBeingPaid() && !progress.hasWaited()) {
       // What this cut has paid there can be taken only in a later one. It waits only once, since
       // anyone can pay it in every cut.
-      state.put(Layout.WINDING_UP_KEY, HAS_WAITED);
+      state.put(Layout.WINDING_UP_KEY, new Layout.WindingUp(true, Hash.ZERO).toBytes());
       cut.count(Prices.rowTicks(0));
       agenda.file(service, cut.timeMs + 1);
       return Optional.empty();
     }
-    return Optional.of(leave());
+    Hash asset = Estate.nextAsset(cut, charter.address(), progress.lastAsset());
+    if (asset == null) {
+      return Optional.of(leave());
+    }
+    state.put(Layout.WINDING_UP_KEY, new Layout.WindingUp(progress.hasWaited(), asset).toBytes());
+    agenda.file(service, cut.timeMs);
+    return Estate.settle(cut, service, asset, namedAssets().anyMatch(asset::equals));
   }
 
   private boolean isBeingPaid() {
     return cut.hasTouched(charter.address())
-        || namedAssets().anyMatch(asset -> cut.assets.hasPaid(asset, charter.address()));
+        || namedAssets().anyMatch(asset -> cut.assets.hasPaid(asset, charter.address()))
+        || cut.paidAssetsByTurns.contains(charter.address());
   }
 
-  /** Those among its arguments. Any other that has come to its address is part of its estate. */
+  /** Those among its arguments. Its own deposit covers its heir's accounts of these. */
   private Stream<Hash> namedAssets() {
     List<Type> parameters = Scope.directOf(service.program()).parameters();
     return IntStream.range(0, parameters.size())

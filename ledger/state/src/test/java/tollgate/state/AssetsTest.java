@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Tariff;
@@ -303,9 +302,6 @@ class AssetsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ended-service-keeps-stray-assets.md",
-      withExceptions = AssertionError.class)
   void anAssetThatAServiceDoesNotNameGoesToItsHeirToo() {
     Published shop =
         new ServiceStory(exchange).deploy("shop", "ends by 1010000 to owner { cell sold: Nat }");
@@ -313,6 +309,76 @@ class AssetsTest {
     story.call(0, "bank.issue(%s, 7)".formatted(text(standing.address())), bank);
     exchange.runOut();
     assertThat(dollars(0)).containsExactly(7L);
+  }
+
+  @Test
+  void soDoAnyNumberOverSeveralCutsEachOnTheDepositOfWhoeverSentIt() {
+    Hash shop = shopThatNamesNoAsset();
+    ServiceStory others = new ServiceStory(exchange);
+    List<Published> mints =
+        IntStream.range(0, 700)
+            .mapToObj(i -> others.draft("mint" + i, "ends never {\n" + MEMBERS + "}"))
+            .toList();
+    exchange.cutOf(List.of(mints.stream().map(Published::entry).toList()));
+    exchange.settle();
+    String issue = "%s.issue(" + text(shop) + ", 3)";
+    exchange.cutOf(
+        List.of(
+            mints.stream().map(it -> others.block(1, issue.formatted(it.label()), it)).toList()));
+    exchange.settle();
+    List<Hash> assets = mints.stream().map(AssetsTest::dollarOf).toList();
+    long held = exchange.ledger.held(Exchange.main(1).address());
+    exchange.nowMs = 2_000_000;
+    assertThat(exchange.cut().hasCarriedWork()).isTrue();
+    exchange.runOut();
+
+    Hash heir = Exchange.wallet(0).address();
+    assertThat(assets).allMatch(it -> exchange.ledger.account(it, heir).balance() == 3);
+    assertThat(exchange.ledger.accounts(shop, Hash.ZERO, 1)).isEmpty();
+    assertThat(exchange.ledger.held(Exchange.main(1).address())).isEqualTo(held);
+  }
+
+  @Test
+  void andOneThatATimerPaysItInTheCutOfItsEnd() {
+    Hash shop = shopThatNamesNoAsset();
+    Published vault = story.deploy("vault", VAULT.replace("1010000", "3000000"));
+    issue(1, 9);
+    story.call(1, "vault.later(draw<usd>(wallet, 9), %s, 1999999)".formatted(text(shop)), vault);
+    exchange.nowMs = 2_000_000;
+    exchange.runOut();
+    assertThat(dollars(0)).containsExactly(9L);
+  }
+
+  @Test
+  void aPaymentInTheCutOfTheHandoverOpensTheAccountAgain() {
+    Hash shop = shopThatNamesNoAsset();
+    story.call(1, "bank.issue(%s, 7)".formatted(text(shop)), bank);
+    exchange.nowMs = 2_000_000;
+    exchange.cut(story.block(2, "bank.issue(%s, 7)".formatted(text(shop)), bank));
+    assertThat(dollars(0)).containsExactly(7L);
+    assertThat(exchange.ledger.account(usd, shop).depositor())
+        .isEqualTo(Exchange.main(2).address());
+  }
+
+  @Test
+  void whatMustWaitNeedsOnlyTheAddressAndGoesToNoOneElse() {
+    Hash shop = shopThatNamesNoAsset();
+    story.call(0, "bank.issue(%s, 7); bank.block(wallet, true)".formatted(text(shop)), bank);
+    exchange.runOut();
+    story.call(0, "bank.block(wallet, false)", bank);
+    String claim = "estate<usd>(%s, wallet)".formatted(text(shop));
+    assertThat(Exchange.faults(story.call(1, claim))).containsExactly("no-right");
+    assertThat(dollars(0, 1)).containsExactly(0L, 0L);
+
+    story.call(0, claim);
+    assertThat(dollars(0, 1)).containsExactly(7L, 0L);
+    assertThat(exchange.ledger.accounts(shop, Hash.ZERO, 1)).isEmpty();
+  }
+
+  private Hash shopThatNamesNoAsset() {
+    Published shop =
+        new ServiceStory(exchange).deploy("shop", "ends by 2000000 to owner { cell sold: Nat }");
+    return exchange.ledger.published(shop.name()).orElseThrow().service().orElseThrow().address();
   }
 
   @Test

@@ -96,6 +96,22 @@ public final class AssetCut {
     entry(asset, purse).depositor = depositor;
   }
 
+  /** Whether taking what is {@linkplain #available available} would leave the account empty. */
+  public boolean isOnlyABalance(Hash asset, Hash purse) {
+    Entry entry = entry(asset, purse);
+    return entry.credited == 0 && entry.held == 0 && !entry.isFrozen;
+  }
+
+  /** Opens an account on the deposit of another, which must then {@link #closeWithoutRefund}. */
+  public void shareDeposit(Hash asset, Hash from, Hash to) {
+    entry(asset, to).depositor = entry(asset, from).depositor;
+  }
+
+  /** Closes an empty account now. A later payment must open it again. */
+  public void closeWithoutRefund(Hash asset, Hash purse) {
+    entry(asset, purse).depositor = null;
+  }
+
   /**
    * How much more may be minted before a receipt's sums could overflow. The supply at the start of
    * the cut and all that transactions add to it must fit in 63 bits, whatever others burn.
@@ -164,14 +180,14 @@ public final class AssetCut {
     Hash depositor = entry.depositor;
     Invariant.check(after.held() >= 0, "a service gives back only what it holds");
     Invariant.check(depositor != null || after.isEmpty(), "an account has a deposit");
-    if (depositor == null || after.equals(entry.before)) {
+    if (after.equals(entry.before)) {
       return;
     }
     records.replace(entry.key, entry.before, after);
     Sums sums = touched.computeIfAbsent(after.asset(), _ -> new Sums());
     sums.balances += after.balance() - entry.before.balance();
     sums.held += after.held() - entry.before.held();
-    if (after.isEmpty()) {
+    if (after.isEmpty() && depositor != null) {
       Hash issuer = records.issue(after.asset()).orElseThrow().issuer();
       closed.add(new Closed(entry.lastDeployment, depositor, issuer));
     }

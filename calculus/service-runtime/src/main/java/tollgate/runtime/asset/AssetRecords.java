@@ -1,8 +1,10 @@
 package tollgate.runtime.asset;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.AssetAccount;
@@ -38,6 +40,21 @@ public final class AssetRecords {
       found.add(account(Hash.read(entry.key(), 0), purse));
     }
     return found;
+  }
+
+  /** The next asset of which a purse had an account before this cut, if any. */
+  public @Nullable Hash assetAfter(Hash purse, Hash asset) {
+    OrderedMap.Entry next = listOf(purse).ceiling(OrderedMap.successor(asset.toBytes()));
+    return next == null ? null : Hash.read(next.key(), 0);
+  }
+
+  /** Keeps an ended service's heir with one of its accounts, until that closes. */
+  public void nameHeir(Hash asset, Hash address, Hash heir) {
+    listOf(address).put(asset.toBytes(), heir.toBytes());
+  }
+
+  public boolean namesHeir(Hash asset, Hash address, Hash heir) {
+    return Arrays.equals(listOf(address).get(asset.toBytes()), heir.toBytes());
   }
 
   public void put(Issue issue) {
