@@ -93,11 +93,15 @@ class ReleasedFolderTest {
     }
   }
 
-  private void assertPays(String payee, long amount, String line) throws IOException {
-    long before = type("balance " + payee).get("balance").nat();
-    long height = type(line).get("height").nat();
-    assertThat(type("balance " + payee + " --min-height " + height).get("balance").nat())
-        .isEqualTo(before + amount);
+  /** A service's end is a turn of its own, which may come in a later cut than the call. */
+  private void assertPays(String payee, long amount, String line) throws Exception {
+    long before = balanceOf(payee);
+    type(line);
+    await(() -> balanceOf(payee) == before + amount);
+  }
+
+  private long balanceOf(String payee) throws IOException {
+    return type("balance " + payee).get("balance").nat();
   }
 
   private JsonValue type(String line) throws IOException {
