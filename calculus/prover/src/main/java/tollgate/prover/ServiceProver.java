@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import tollgate.compiler.Shortfalls;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,6 +71,10 @@ final class ServiceProver implements ServiceImport.Resolver {
 
   private Attempt checked(Compilation.Compiled compiled, String text) {
     Direct code = Objects.requireNonNull(compiled.program().direct());
+    List<Diagnostic> shortfalls = options.allowsFaults() ? List.of() : Shortfalls.in(code);
+    if (!shortfalls.isEmpty()) {
+      return unproved(shortfalls);
+    }
     return switch (Checker.check(options.encode(compiled.program(), text))) {
       case VerifiedProgram program ->
           new Proof(
@@ -106,7 +111,7 @@ final class ServiceProver implements ServiceImport.Resolver {
     return new ImportSpec(it.name(), it.label(), it.suffixParameter(), it.file());
   }
 
-  private static Unproved unproved(List<Diagnostic> errors) {
+  static Unproved unproved(List<Diagnostic> errors) {
     Diagnostic first = errors.getFirst();
     List<Unproved> others = errors.stream().skip(1).map(it -> unproved(List.of(it))).toList();
     return new Unproved(

@@ -36,7 +36,8 @@ final class Builtins {
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(hash, signature, key);
               address(service); estate(id, height, heir); estate(address, heir);
-              count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
+              count(stack); home(stack); refund(stack); split(stack, amount); upTo(stack, amount);
+              join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect();
               mint(asset, amount); burn(stack); freeze(asset, address, isFrozen)"""
                   .split(";\\s"))

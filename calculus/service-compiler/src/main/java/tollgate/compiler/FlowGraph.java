@@ -192,7 +192,7 @@ final class FlowGraph {
         .noneMatch(it -> it instanceof Term.Block || it instanceof Term.Call);
   }
 
-  private static boolean completes(Term term) {
+  static boolean completes(Term term) {
     return switch (term) {
       case Term.Return _, Term.Abort _ -> false;
       case Term.Block it -> it.terms().stream().allMatch(FlowGraph::completes);

@@ -46,6 +46,7 @@ final class Stacks {
               SourceType.ADDRESS,
               apply(Primitive.HOME, lookedAt()));
       case "split" -> split();
+      case "upTo" -> upTo();
       case "refund" -> refund();
       case "join" -> join();
       case "rehome", "deposit" -> handOver();
@@ -111,6 +112,17 @@ final class Stacks {
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
     return fallback.required(
         call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
+  }
+
+  /** A split of no more than there is. Only a negative amount fails, and that takes nothing. */
+  private Value upTo() {
+    Variable.Single stack = named();
+    Term most = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
+    body.frame.moves.takeFrom(stack, arguments.getFirst().at());
+    Term count = Terms.apply(call, Primitive.COUNT, stack.place());
+    Term amount = Terms.apply(call, Primitive.MIN, most, count);
+    Term nothing = new Term.Blank(stack.type().erased());
+    return new Value(apply(Primitive.SPLIT, stack.place(), amount).with(nothing), stack.type());
   }
 
   private Value join() {

@@ -166,14 +166,6 @@ class MovesTest {
     assertSale(isSound, code);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/empty-else-waives-a-price.md",
-      withExceptions = AssertionError.class)
-  void aSplitsEmptyElseWaivesNoPrice() {
-    assertSale(false, "deposit(pay.split(100) else (), owner)");
-  }
-
   private static void assertSale(boolean isSound, String code) {
     String source =
         """

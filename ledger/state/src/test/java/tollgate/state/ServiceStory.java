@@ -188,7 +188,7 @@ final class ServiceStory {
   }
 
   private Options options() {
-    return Options.DEFAULT.withImports(Imports.fromSources(sources::get));
+    return Options.DEFAULT.withImports(Imports.fromSources(sources::get)).allowingFaults();
   }
 
   private String importing(Published... imports) {

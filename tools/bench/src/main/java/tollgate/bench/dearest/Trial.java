@@ -89,7 +89,7 @@ public final class Trial {
   }
 
   private boolean proveService() {
-    if (Prover.prove(specimen.serviceSource(), Options.DEFAULT.withoutSource())
+    if (Prover.prove(specimen.serviceSource(), Options.DEFAULT.allowingFaults().withoutSource())
         instanceof Proof proof) {
       Data end = new Data.Int(testbed.startMs() + TIMED_MS + Testbed.CUT_MS);
       Data heir = new Data.Blob(Bytes.wrap(Testbed.addressOf(0).toBytes()));

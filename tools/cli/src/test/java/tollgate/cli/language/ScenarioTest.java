@@ -332,7 +332,7 @@ class ScenarioTest {
           cell span: (low: Nat, high: Nat) = (1, 2)
           table deals: (day: Nat, n: Nat) -> (buyer: Address, pay: Stack)
           method add(pay: Stack): (id: Nat, change: Stack) {
-            deals.put((3, 4), (caller(), pay.split(5) else ()))
+            deals.put((3, 4), (caller(), pay.upTo(5)))
             return (4, pay)
           }
         }

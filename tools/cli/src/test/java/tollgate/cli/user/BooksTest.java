@@ -284,7 +284,7 @@ class BooksTest {
           method keep(pay: Stack<chip>) { kept.put(caller(), pay) }
           method settle(to: Address) {
             let all = kept.take(caller()) else ()
-            deposit(all.split(20) else (), to)
+            deposit(all.upTo(20), to)
             refund(all)
           }
         }""");

@@ -1,0 +1,131 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tollgate.kernel.service.Primitive;
+
+/** Numbers the values of a routine, so that two with one number are equal, and compares them. */
+final class Amounts {
+  /** What a test has shown of two values. */
+  record AtMost(int value, int limit) {}
+
+  private sealed interface Form {}
+
+  private record Unknown(int serial) implements Form {}
+
+  private record Constant(long number) implements Form {}
+
+  private record Argument(int index) implements Form {}
+
+  private record Result(Primitive op, List<Integer> operands) implements Form {}
+
+  private final List<Form> forms = new ArrayList<>();
+  private final Map<Form, Integer> numbers = new HashMap<>();
+
+  int unknown() {
+    return numberOf(new Unknown(forms.size()));
+  }
+
+  int constant(long number) {
+    return numberOf(new Constant(number));
+  }
+
+  int argument(int index) {
+    return numberOf(new Argument(index));
+  }
+
+  int result(Primitive op, List<Integer> operands) {
+    return switch (op) {
+      case ADD, MULTIPLY, MIN, MAX, EQUAL, NOT_EQUAL ->
+          numberOf(new Result(op, operands.stream().sorted().toList()));
+      case SUBTRACT, DIVIDE, REMAINDER, NEGATE, LESS, LESS_OR_EQUAL, NOT, NTH, LENGTH ->
+          numberOf(new Result(op, operands));
+      case GREATER -> result(Primitive.LESS, operands.reversed());
+      case GREATER_OR_EQUAL -> result(Primitive.LESS_OR_EQUAL, operands.reversed());
+      default -> unknown();
+    };
+  }
+
+  /** What follows if a condition has that value. */
+  List<AtMost> shownBy(int condition, boolean truth) {
+    if (!(forms.get(condition) instanceof Result(Primitive op, List<Integer> operands))) {
+      return List.of();
+    }
+    var rising = new AtMost(operands.getFirst(), operands.getLast());
+    var falling = new AtMost(operands.getLast(), operands.getFirst());
+    return switch (op) {
+      case NOT -> shownBy(operands.getFirst(), !truth);
+      case LESS, LESS_OR_EQUAL -> List.of(truth ? rising : falling);
+      case EQUAL, NOT_EQUAL ->
+          truth == (op == Primitive.EQUAL) ? List.of(rising, falling) : List.of();
+      default -> List.of();
+    };
+  }
+
+  /** Whether an amount is sure to be at most a count, which is never negative. */
+  boolean fits(int amount, int count, Set<AtMost> shown) {
+    Set<Integer> fitting = new HashSet<>(Set.of(count));
+    // A result is numbered after its operands.
+    for (int value = 0; value <= amount; value++) {
+      if (shown.contains(new AtMost(value, count)) || fitsByForm(value, count, shown, fitting)) {
+        fitting.add(value);
+      }
+    }
+    return fitting.contains(amount);
+  }
+
+  private boolean fitsByForm(int value, int count, Set<AtMost> shown, Set<Integer> fitting) {
+    if (forms.get(value) instanceof Constant(long number)) {
+      return number <= 0
+          || shown.stream().anyMatch(it -> it.limit() == count && positive(it.value()) >= number);
+    }
+    return forms.get(value) instanceof Result(Primitive op, List<Integer> operands)
+        && switch (op) {
+          case MIN -> operands.stream().anyMatch(fitting::contains);
+          case MAX -> fitting.containsAll(operands);
+          case SUBTRACT, REMAINDER ->
+              fitting.contains(operands.getFirst()) && positive(operands.getLast()) > 0;
+          case DIVIDE -> isShare(operands.getFirst(), positive(operands.getLast()), fitting);
+          case MULTIPLY -> isRounded(operands, count) || isRounded(operands.reversed(), count);
+          default -> false;
+        };
+  }
+
+  /** As in {@code n / 100} or {@code n * 3 / 100}, where {@code n} fits. */
+  private boolean isShare(int dividend, long divisor, Set<Integer> fitting) {
+    return (divisor > 0 && fitting.contains(dividend))
+        || (forms.get(dividend) instanceof Result(Primitive op, List<Integer> factors)
+            && op == Primitive.MULTIPLY
+            && (isScaled(factors, divisor, fitting)
+                || isScaled(factors.reversed(), divisor, fitting)));
+  }
+
+  private boolean isScaled(List<Integer> factors, long factorMax, Set<Integer> fitting) {
+    long factor = positive(factors.getLast());
+    return fitting.contains(factors.getFirst()) && factor > 0 && factor <= factorMax;
+  }
+
+  /** As in {@code count / price * price}. */
+  private boolean isRounded(List<Integer> factors, int count) {
+    return forms
+        .get(factors.getFirst())
+        .equals(new Result(Primitive.DIVIDE, List.of(count, factors.getLast())));
+  }
+
+  /** The value, if it is a positive constant, or else 0. */
+  private long positive(int value) {
+    return forms.get(value) instanceof Constant(long number) ? Math.max(number, 0) : 0;
+  }
+
+  private int numberOf(Form form) {
+    if (numbers.putIfAbsent(form, forms.size()) == null) {
+      forms.add(form);
+    }
+    return Objects.requireNonNull(numbers.get(form));
+  }
+}
