@@ -96,15 +96,24 @@ public final class Inspection {
    */
   public static Optional<Unproved> objectionToBuilt(
       VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    return objectionToBuilt(program, imported, program.program().source());
+  }
+
+  /** The same for one that has just been proved from this text, which it need not carry. */
+  public static Optional<Unproved> objectionToBuilt(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported, String text) {
     return objection(() -> Subject.built(program, imported, Publishers.JUDGED))
-        .or(() -> new CarriedSource(program, imported).objection());
+        .or(() -> new CarriedSource(program, imported, text).objection());
   }
 
   /** Why it might, if no one can tell which programs the other imports were pinned to. */
   public static Optional<Unproved> doubtAboutBuilt(
-      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
-    return objection(() -> Subject.built(program, imported, Publishers.ANY))
-        .or(() -> new CarriedSource(program, imported).doubt());
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported, String text) {
+    boolean isOpen = imported.size() < program.program().header().imports().size();
+    return (isOpen
+            ? objection(() -> Subject.built(program, imported, Publishers.ANY))
+            : Optional.<Unproved>empty())
+        .or(() -> new CarriedSource(program, imported, text).doubt());
   }
 
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */

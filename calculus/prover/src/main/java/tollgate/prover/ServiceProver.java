@@ -1,6 +1,5 @@
 package tollgate.prover;
 
-import tollgate.compiler.Shortfalls;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +15,7 @@ import tollgate.compiler.DroppedTimers;
 import tollgate.compiler.ServiceCompiler;
 import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
+import tollgate.compiler.Shortfalls;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
@@ -36,16 +36,23 @@ final class ServiceProver implements ServiceImport.Resolver {
   private static final int PATHS_MAX = 256;
 
   private final Options options;
+  private final @Nullable Program built;
   private final boolean assumesPools;
   private final Map<String, Compilation> files = new HashMap<>();
   private final List<String> reading = new ArrayList<>();
 
   ServiceProver(Options options) {
-    this(options, false);
+    this(options, null, false);
   }
 
-  /** With {@code assumesPools}, a plain import whose program is not known is taken to pool. */
-  ServiceProver(Options options, boolean assumesPools) {
+  /**
+   * For a text that is compiled again.
+   *
+   * @param built gives the methods of imported services whose programs are not known
+   * @param assumesPools whether a plain import whose program is not known is taken to pool
+   */
+  ServiceProver(Options options, @Nullable Program built, boolean assumesPools) {
+    this.built = built;
     this.options = options;
     this.assumesPools = assumesPools;
   }
@@ -194,6 +201,7 @@ final class ServiceProver implements ServiceImport.Resolver {
             it ->
                 Optional.ofNullable(it.service())
                     .map(service -> ServiceInterface.of(service, it.source())))
+        .or(() -> assumed(wanted))
         .orElseThrow(
             () ->
                 wanted.file() != null
@@ -203,6 +211,17 @@ final class ServiceProver implements ServiceImport.Resolver {
                     : new ServiceImport.NotFoundException(
                         "no service is known to be published as \"" + wanted.label() + "\"",
                         "Deploy it first, or name its source: `from \"file.rho\"`."));
+  }
+
+  private Optional<ServiceInterface> assumed(ServiceImport wanted) {
+    if (built == null || !reading.isEmpty()) {
+      return Optional.empty();
+    }
+    int index =
+        built.header().imports().stream().map(it -> it.name()).toList().indexOf(wanted.name());
+    return Optional.ofNullable(built.direct())
+        .filter(_ -> index >= 0)
+        .map(code -> ServiceInterface.assumed(code.imports().get(index)));
   }
 
   private Compilation compile(String file, String text) throws ServiceImport.NotFoundException {

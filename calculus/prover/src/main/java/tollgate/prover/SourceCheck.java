@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.util.List;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,20 +61,28 @@ public enum SourceCheck {
       return ABSENT;
     }
     Options options =
-        Options.DEFAULT.withImports(ledger.orLookup(spec -> typeOf(spec, program.header())));
-    for (int kept = Objects.requireNonNull(program.service()).cells().size(); kept >= 0; kept--) {
-      if (gives(
-          Prover.proveUpgrade(program.source(), options, withCells(program, kept)),
-          built,
-          isBound)) {
-        return MATCHES;
-      }
-    }
-    return DIFFERS;
+        Options.DEFAULT
+            .allowingFaults()
+            .withImports(ledger.orLookup(spec -> typeOf(spec, program.header())));
+    return givesUpgrade(new ServiceProver(options, program, false), built, isBound)
+        ? MATCHES
+        : DIFFERS;
   }
 
-  private static boolean gives(
-      Attempt attempt, VerifiedProgram built, Predicate<ImportSpec> isBound) {
+  static boolean givesUpgrade(
+      ServiceProver prover, VerifiedProgram built, Predicate<ImportSpec> isBound) {
+    Program program = built.program();
+    for (int kept = Objects.requireNonNull(program.service()).cells().size(); kept >= 0; kept--) {
+      List<Program> earlier = List.of(withCells(program, kept));
+      if (gives(
+          DeepStack.call(() -> prover.proveUpgrade(program.source(), earlier)), built, isBound)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean gives(Attempt attempt, VerifiedProgram built, Predicate<ImportSpec> isBound) {
     return attempt instanceof Proof proof
         && (proof.program().hash().equals(built.hash())
             || Arrays.equals(

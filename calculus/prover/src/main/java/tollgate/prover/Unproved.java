@@ -20,4 +20,9 @@ public record Unproved(
   public String toString() {
     return line + ":" + column + ": " + message + (advice.isEmpty() ? "" : ". " + advice);
   }
+
+  /** For code whose checks cannot be made. No line is at fault, so it has line 0. */
+  public static Unproved unchecked(String why) {
+    return new Unproved("unchecked-code", why, 0, 0, "To go on unchecked, add --allow-faults.");
+  }
 }

@@ -1,19 +1,19 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Binder;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.Position;
 import tollgate.kernel.Data;
+import tollgate.kernel.Position;
+import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
@@ -37,7 +37,8 @@ public final class Shortfalls {
     }
   }
 
-  private static final Set<Primitive> LOOKS = Set.of(Primitive.COUNT, Primitive.HOME, Primitive.ASSET);
+  private static final Set<Primitive> LOOKS =
+      Set.of(Primitive.COUNT, Primitive.HOME, Primitive.ASSET);
 
   private final Amounts amounts = new Amounts();
   private final SortedSet<Integer> found;

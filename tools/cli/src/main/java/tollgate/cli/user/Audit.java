@@ -4,12 +4,12 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import tollgate.cli.Failure;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
@@ -20,29 +20,35 @@ import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
 import tollgate.prover.check.Checks;
+import tollgate.schema.Terms;
 
 /**
- * The verdict of deploy, sign and submit on a deployment's program, imports and arguments.
+ * The verdict of call, deploy, sign and submit on a deployment's program, imports and arguments.
  *
  * @param flaw why it is refused
  * @param importsDoubt why it might be, were its imports' programs known
  * @param supplyDoubt why it might be, were the supply known
+ * @param distrust why its source, or a contract that it reaches, cannot be relied on
  */
 record Audit(
-    Optional<Unproved> flaw, Optional<Unproved> importsDoubt, Optional<Unproved> supplyDoubt) {
+    Optional<Unproved> flaw,
+    Optional<Unproved> importsDoubt,
+    Optional<Unproved> supplyDoubt,
+    List<Unproved> distrust) {
   private static final Audit WAIVED =
-      new Audit(Optional.empty(), Optional.empty(), Optional.empty());
+      new Audit(Optional.empty(), Optional.empty(), Optional.empty(), List.of());
   private static final String SUPPLY_ADVICE =
       "Nothing was sent or written. Whether this program's arithmetic can overflow depends on the network's supply, which only a validator can tell. Reach one, or divide a count of tokens before multiplying it. To go on unchecked, add --allow-faults.";
 
   /**
    * What the command has learned of a deployment already.
    *
-   * @param isProved whether the prover has just checked its source. A {@code from} file may have
+   * @param proved its source, if the prover has just checked that. A {@code from} file may have
    *     misled it, so that settles nothing for a program with imports
+   * @param isDraft whether it is only being written to a file, so its imports may be yet to come
    */
-  record Known(boolean isProved, Map<Name, Published> names) {
-    static final Known NOTHING = new Known(false, Map.of());
+  record Known(Optional<String> proved, Map<Name, Published> names, boolean isDraft) {
+    static final Known NOTHING = new Known(Optional.empty(), Map.of(), false);
   }
 
   /**
@@ -67,7 +73,8 @@ record Audit(
       return WAIVED;
     }
     Map<Integer, VerifiedProgram> imported = pinned.programs();
-    boolean isSettled = known.isProved() && pins.isEmpty();
+    String text = known.proved().orElse(program.program().source());
+    boolean isSettled = known.proved().isPresent() && pins.isEmpty();
     LongFunction<Optional<Unproved>> ofArguments =
         offlineSupply ->
             Inspection.objectionToArguments(
@@ -75,24 +82,61 @@ record Audit(
                 () -> isOnline.getAsBoolean() ? supplyOf(target) : offlineSupply,
                 System.currentTimeMillis());
     Optional<Unproved> flaw =
-        (isSettled ? Optional.<Unproved>empty() : flawOfCode(program, imported))
+        (isSettled ? Optional.<Unproved>empty() : flawOfCode(program, imported, text))
             .or(() -> Inspection.objectionToPins(program, pins))
             .or(() -> ofArguments.apply(1));
     if (flaw.isPresent()) {
-      return new Audit(flaw, Optional.empty(), Optional.empty());
+      return new Audit(flaw, Optional.empty(), Optional.empty(), List.of());
     }
-    Optional<Unproved> ofImports =
-        imported.size() < pins.size()
-            ? Inspection.doubtAboutBuilt(program, imported)
-            : Optional.empty();
     return new Audit(
-        flaw, ofImports, mustAsk ? Optional.empty() : ofArguments.apply(Checks.SUPPLY_MAX));
+        flaw,
+        // Its author's own files stand in for the imports, until it is signed by others or sent.
+        known.isDraft() && known.proved().isPresent()
+            ? Optional.empty()
+            : Inspection.doubtAboutBuilt(program, imported, text),
+        mustAsk ? Optional.empty() : ofArguments.apply(Checks.SUPPLY_MAX),
+        !pins.isEmpty() && isOnline.getAsBoolean()
+            ? distrust(call, known, target.session())
+            : List.of());
+  }
+
+  private static List<Unproved> distrust(Call call, Known known, Session session) {
+    List<Unproved> all =
+        new ArrayList<>(
+            Callees.objections(call.intent().imports(), known.names(), known.isDraft(), session));
+    if (known.proved().isEmpty() && !call.program().program().source().isEmpty()) {
+      RunningContract own = new RunningContract(new Terms(call.intent(), call.program()));
+      Review.of(own, session).ofSource().ifPresent(all::add);
+    }
+    return all;
+  }
+
+  /** The first check that failed or could not be made. Either stops the signing and the sending. */
+  Optional<Unproved> refusal() {
+    return flaw.or(() -> distrust.stream().findFirst()).or(this::doubt);
+  }
+
+  /** For a deployment that is in no file yet. */
+  void require() {
+    Unproved why = refusal().orElse(null);
+    if (why != null) {
+      throw Flaws.failureOf(why).explained("Nothing was sent. " + why.advice());
+    }
+  }
+
+  private Optional<Unproved> doubt() {
+    return importsDoubt.or(() -> supplyDoubt).map(Audit::inDoubt);
+  }
+
+  private static Unproved inDoubt(Unproved why) {
+    return Unproved.unchecked(
+        Review.refusal("its imports or the supply are not known here, and this release may", why));
   }
 
   /** The part that needs no arguments, which build applies too. */
   static Optional<Unproved> flawOfCode(
-      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
-    return Inspection.objectionToBuilt(program, imported)
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported, String text) {
+    return Inspection.objectionToBuilt(program, imported, text)
         .or(() -> TollProbe.underpaidSend(program, imported));
   }
 
@@ -107,13 +151,10 @@ record Audit(
   }
 
   List<String> rows() {
-    String opening = "its imports or the supply are not known here, and this release may";
-    return Stream.concat(
-            flaw.map(it -> row("warning", Review.refusal("this release would", it))).stream(),
-            importsDoubt
-                .or(() -> supplyDoubt)
-                .map(it -> row("unchecked", Review.refusal(opening, it)))
-                .stream())
-        .toList();
+    List<String> rows = new ArrayList<>();
+    flaw.ifPresent(it -> rows.add(row("warning", Review.refusal("this release would", it))));
+    distrust.forEach(it -> rows.add(row("warning", it.message())));
+    doubt().ifPresent(it -> rows.add(row("unchecked", it.message())));
+    return rows;
   }
 }

@@ -57,7 +57,7 @@ final class BuildCommand implements Action {
       linking.fuel.check(built.program().program(), built.markup());
       Map<String, @Nullable Object> contents = built.toJson();
       if (!linking.proving.allowsFaults) {
-        BuiltConditions conditions = conditionsOf(built, console);
+        BuiltConditions conditions = conditionsOf(built);
         contents.put("conditions", conditions.toJson());
         conditions
             .lines()
@@ -78,20 +78,15 @@ final class BuildCommand implements Action {
     return OK;
   }
 
-  /** No client will see its imports, so a doubt counts as a flaw if a network could settle it. */
-  private Optional<Unproved> flawOf(BuiltProgram built, Console console) throws IOException {
+  /** No client will see its imports, so a doubt counts as a flaw. */
+  private Optional<Unproved> flawOf(BuiltProgram built) throws IOException {
     var imported = linking.imported(built, target);
-    Optional<Unproved> flaw = Audit.flawOfCode(built.program(), imported);
-    if (flaw.isPresent()) {
-      return flaw;
-    }
-    Optional<Unproved> doubt =
-        Inspection.doubtAboutBuilt(built.program(), imported).map(BuildCommand::inDoubt);
-    if (target.isGiven()) {
-      return doubt;
-    }
-    new Audit(flaw, doubt, Optional.empty()).rows().forEach(console::progress);
-    return Optional.empty();
+    String text = built.program().program().source();
+    return Audit.flawOfCode(built.program(), imported, text)
+        .or(
+            () ->
+                Inspection.doubtAboutBuilt(built.program(), imported, text)
+                    .map(BuildCommand::inDoubt));
   }
 
   private static Unproved inDoubt(Unproved why) {
@@ -100,11 +95,9 @@ final class BuildCommand implements Action {
   }
 
   /** A network is asked for its supply only if that matters. */
-  private BuiltConditions conditionsOf(BuiltProgram built, Console console) throws IOException {
+  private BuiltConditions conditionsOf(BuiltProgram built) throws IOException {
     Optional<Unproved> flaw =
-        file.toString().endsWith(BuiltProgram.EXTENSION)
-            ? flawOf(built, console)
-            : Optional.empty();
+        file.toString().endsWith(BuiltProgram.EXTENSION) ? flawOf(built) : Optional.empty();
     if (flaw.isPresent()) {
       return new BuiltConditions(Inspection.Clearance.refused(flaw.get()), null);
     }

@@ -48,6 +48,7 @@ final class CallCommand implements Action {
 
   @Mixin ArgumentOptions arguments;
   @Mixin FuelLimit fuel;
+  @Mixin Flaws flaws;
   @Mixin Signing signing;
 
   @Override
@@ -78,7 +79,9 @@ final class CallCommand implements Action {
       arguments.showTo(hex, program, call.instance().arguments());
       signing.recipients.add(hex.found(), List.of(), call);
       fuel.checkMethod(call);
-      Review.warningsAbout(name.label(), found, target.session()).forEach(console::progress);
+      Audit.Known known = new Audit.Known(Optional.empty(), Map.of(name, found), false);
+      Audit.of(call, known, flaws.areAllowed, target, true).require();
+      Powers.over(name.label(), found, target.session()).forEach(console::progress);
       return signing.finish(deployment, party, console);
     }
   }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +20,7 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.prover.Inspection;
-import tollgate.prover.Unproved;
+import tollgate.schema.TextFile;
 
 @Command(
     name = "deploy",
@@ -58,7 +59,7 @@ final class DeployCommand implements Action {
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
       signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
-      audit(call, target).rows().forEach(console::progress);
+      audit(call, target).require();
       if (signing.out == null) {
         if (!linking.proving.allowsFaults) {
           TollProbe.check(deployment, built.program(), target.session());
@@ -67,23 +68,28 @@ final class DeployCommand implements Action {
         ServiceTerms.of(call.instance()).rows(Shown::name).forEach(console::progress);
       }
       for (Import wanted : deployment.intent().imports()) {
-        linking.warningsAbout(wanted, signing.out == null, target).forEach(console::progress);
+        linking.powersOver(wanted, signing.out == null, target).forEach(console::progress);
       }
       return signing.finish(deployment, party, console);
     }
   }
 
+  private String sourceOf(Call call) throws IOException {
+    String carried = call.program().program().source();
+    return carried.isEmpty() ? TextFile.read(file) : carried;
+  }
+
   private Audit audit(Call call, Target target) throws IOException {
     boolean isProved = !file.toString().endsWith(BuiltProgram.EXTENSION);
-    Audit.Known known = new Audit.Known(isProved, linking.lookedUp());
+    Audit.Known known =
+        new Audit.Known(
+            isProved ? Optional.of(sourceOf(call)) : Optional.empty(),
+            linking.lookedUp(),
+            signing.out != null);
     Audit audit = Audit.of(call, known, linking.proving.allowsFaults, target, signing.out == null);
     if (audit.supplyDoubt().isPresent()) {
       // Its author can still mend the arithmetic, so no file is written in doubt.
       audit = Audit.of(call, known, false, target, true);
-    }
-    Unproved why = audit.flaw().orElse(null);
-    if (why != null) {
-      throw Flaws.failureOf(why).explained("Nothing was sent. " + why.advice());
     }
     return audit;
   }

@@ -13,15 +13,20 @@ final class Flaws {
 
   @Option(
       names = "--allow-faults",
-      description = "Go on though deploy would refuse its program as unsafe.")
+      description =
+          "Go on though its program, or a contract that it reaches, fails a check or cannot be checked.")
   boolean areAllowed;
 
   Audit audit(Call call, Target target, boolean mustAsk) throws IOException {
     return Audit.of(call, Audit.Known.NOTHING, areAllowed, target, mustAsk);
   }
 
+  static String placed(Unproved why) {
+    return (why.line() == 0 ? "" : "in line " + why.line() + ", ") + why.message();
+  }
+
   static Failure failureOf(Unproved why) {
-    return Failure.of(why.code(), "in line " + why.line() + ", " + why.message())
+    return Failure.of(why.code(), placed(why))
         .with("line", why.line())
         .with("advice", why.advice());
   }

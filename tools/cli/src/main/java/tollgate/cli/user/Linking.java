@@ -91,12 +91,13 @@ final class Linking {
   }
 
   /**
-   * The flaws of a contract that is about to be called. One that is pinned by hand takes a look-up.
+   * The powers over a contract that is about to be called. One that is pinned by hand takes a
+   * look-up.
    */
-  List<String> warningsAbout(Import wanted, boolean mayLookUp, Target target) throws IOException {
+  List<String> powersOver(Import wanted, boolean mayLookUp, Target target) throws IOException {
     Optional<Published> found = pinned(wanted, mayLookUp, target);
     return found.isPresent()
-        ? Review.warningsAbout(wanted.name().label(), found.get(), target.session())
+        ? Powers.over(wanted.name().label(), found.get(), target.session())
         : List.of();
   }
 

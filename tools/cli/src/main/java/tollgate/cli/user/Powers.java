@@ -28,7 +28,6 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.schema.Asset;
-import tollgate.schema.Terms;
 
 /**
  * What a signer must know that a deployment's own bytes do not say: whose its assets are, who can
@@ -57,17 +56,12 @@ final class Powers {
     }
     Session session = target.session();
     List<String> rows = assetRows(call, session);
-    if (!call.program().program().source().isEmpty()) {
-      Review.of(new RunningContract(new Terms(call.intent(), call.program())), session)
-          .warnings()
-          .forEach(it -> rows.add(row("warning", it)));
-    }
     for (Import wanted : call.intent().imports()) {
       Optional<Published> found =
           session.ifPublished(wanted.name(), 0).filter(it -> it.deployment().equals(wanted.pin()));
       rows.addAll(
           found
-              .map(it -> Review.warningsAbout(wanted.name().label(), it, session))
+              .map(it -> over(wanted.name().label(), it, session))
               .orElse(List.of(notFound(wanted))));
     }
     return rows;

@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import tollgate.cli.ReceiptText;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
@@ -37,6 +36,10 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   /** A stranger chose the text, and may have made it slow to prove. */
   private static final long SECONDS_MAX = 20;
 
+  private static final String FALSE_SOURCE =
+      "its source does not prove to the code that runs, so do not rely on it. It is false, or was built by another release or against other contracts";
+  private static final String ADVICE = "To go on all the same, add --allow-faults.";
+
   private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty(), false);
 
   static Review of(RunningContract contract, Session session) {
@@ -47,39 +50,47 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
         .join();
   }
 
-  /** What a caller of a name should hear first, of its contract and of any upgrade. */
-  static List<String> warningsAbout(String label, Published name, Session session) {
-    List<Optional<RunningContract>> versions =
-        new ArrayList<>(List.of(RunningContract.behind(name)));
+  /** A service's upgrade replaces its code, where a plain one leaves the first version running. */
+  static List<Review> ofWhatRuns(Published name, Session session) {
+    List<Optional<RunningContract>> versions = new ArrayList<>();
+    if (name.upgrade().isEmpty() || name.upgradable().isEmpty()) {
+      versions.add(RunningContract.behind(name));
+    }
     name.upgrade().ifPresent(id -> versions.add(RunningContract.upgradeOf(name, id, session)));
-    Stream<String> warnings =
-        versions.stream()
-            .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
-            .flatMap(review -> review.warnings().stream())
-            .distinct()
-            .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning));
-    return Stream.concat(Powers.over(label, name, session).stream(), warnings).toList();
+    return versions.stream()
+        .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
+        .toList();
   }
 
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
-    switch (source.orElse(null)) {
-      case null -> warnings.add("its code and its source could not be checked");
-      case DIFFERS ->
-          warnings.add(
-              "its source does not prove to the code that runs, so do not rely on it. It is false, or was built by another release or against other contracts");
-      case ABSENT -> warnings.add("it was deployed with no source");
-      case MATCHES -> {}
+    if (source.equals(Optional.of(SourceCheck.ABSENT))) {
+      warnings.add("it was deployed with no source");
     }
-    String verdict =
-        isCertain ? "this release would" : "its imports are not known, and this release may";
-    flaw.ifPresent(why -> warnings.add(refusal(verdict, why)));
+    objections().forEach(it -> warnings.add(it.message()));
     return warnings;
   }
 
+  /** Each check that failed or could not be made. Plain code needs no source to be checked. */
+  List<Unproved> objections() {
+    String verdict =
+        isCertain ? "this release would" : "its imports are not known, and this release may";
+    return Stream.concat(
+            ofSource().stream(),
+            flaw.map(why -> new Unproved(why.code(), refusal(verdict, why), 0, 0, ADVICE)).stream())
+        .toList();
+  }
+
+  Optional<Unproved> ofSource() {
+    return switch (source.orElse(null)) {
+      case null -> Optional.of(Unproved.unchecked("its code and its source could not be checked"));
+      case DIFFERS -> Optional.of(new Unproved("false-source", FALSE_SOURCE, 0, 0, ADVICE));
+      case ABSENT, MATCHES -> Optional.empty();
+    };
+  }
+
   static String refusal(String opening, Unproved why) {
-    return "%s refuse it as %s: in line %d, %s"
-        .formatted(opening, why.code(), why.line(), why.message());
+    return "%s refuse it as %s: %s".formatted(opening, why.code(), Flaws.placed(why));
   }
 
   Object toJson(boolean isReplaced) {
@@ -115,14 +126,13 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
       RunningContract.find(pins.get(i), 0, session)
           .ifPresent(it -> imported.put(index, it.program()));
     }
+    if (program.program().direct() != null) {
+      // A service may have been written for what its imports' upgrades have added.
+      imported.putAll(PinnedImports.of(pinned, Map.of(), session).programs());
+    }
     imported.forEach((index, code) -> callees.put(imports.get(index).name(), code));
-    SourceCheck againstFirst = sourceOf(contract, callees, session);
-    // A service may have been written for what its imports' upgrades have added.
     Optional<SourceCheck> source =
-        Optional.of(
-                againstFirst == SourceCheck.DIFFERS && program.program().direct() != null
-                    ? sourceOf(contract, running(program.program(), pinned, session), session)
-                    : againstFirst)
+        Optional.of(sourceOf(contract, callees, session))
             // With no terms, the labels of its imports have not been compared.
             .filter(it -> it != SourceCheck.MATCHES || pinned.size() == imports.size());
     Optional<Unproved> flaw =
@@ -130,17 +140,12 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
             .terms()
             .map(terms -> flawOf(terms, imported, pins, session))
             .orElseGet(() -> Inspection.objectionToBuilt(program, imported));
-    return flaw.isPresent() || imported.size() == imports.size()
+    return flaw.isPresent()
         ? new Review(source, flaw, true)
-        : new Review(source, Inspection.doubtAboutBuilt(program, imported), false);
-  }
-
-  private static Map<String, VerifiedProgram> running(
-      Program importer, List<Import> pinned, Session session) {
-    Map<String, VerifiedProgram> running = new LinkedHashMap<>();
-    LiveService.pinnedBy(importer, pinned, session)
-        .forEach((name, found) -> found.running().ifPresent(it -> running.put(name, it)));
-    return running;
+        : new Review(
+            source,
+            Inspection.doubtAboutBuilt(program, imported, program.program().source()),
+            false);
   }
 
   private static SourceCheck sourceOf(

@@ -74,8 +74,8 @@ final class SignCommand implements Action {
           .explained(
               "If they had, make another only once submit of that copy says `refused` or `expired`. For more time to sign, add --valid-for.");
     }
-    if (audit.flaw().isPresent()) {
-      throw Flaws.failureOf(audit.flaw().get()).explained(Flaws.ADVICE);
+    if (audit.refusal().isPresent()) {
+      throw Flaws.failureOf(audit.refusal().get()).explained(Flaws.ADVICE);
     }
     try (Turn turn = Turn.at(file)) {
       Deployment deployment = DeploymentFile.read(turn.file()).allowingFaults();

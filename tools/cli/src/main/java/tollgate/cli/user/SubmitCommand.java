@@ -27,7 +27,7 @@ final class SubmitCommand implements Action {
   public int run(Console console) throws IOException {
     try (var _ = sending.open()) {
       Deployment deployment = DeploymentFile.read(file);
-      requireSafe(deployment, console);
+      requireSafe(deployment);
       if (!sending.isDryRun) {
         return sending.send(deployment, file, console);
       }
@@ -38,7 +38,7 @@ final class SubmitCommand implements Action {
   }
 
   /** One that has run, or no longer can, is only being asked after. */
-  private void requireSafe(Deployment deployment, Console console) throws IOException {
+  private void requireSafe(Deployment deployment) throws IOException {
     if (flaws.areAllowed
         || (!sending.isDryRun && !deployment.awaitedSigners().isEmpty())
         || System.currentTimeMillis() > deployment.window().untilMs()
@@ -49,10 +49,9 @@ final class SubmitCommand implements Action {
     Session session = sending.target.session();
     try {
       Audit audit = flaws.audit(call, sending.target, true);
-      if (audit.flaw().isPresent()) {
-        throw Flaws.failureOf(audit.flaw().get());
+      if (audit.refusal().isPresent()) {
+        throw Flaws.failureOf(audit.refusal().get());
       }
-      audit.rows().forEach(console::progress);
       TollProbe.check(deployment, call.program(), session);
     } catch (Failure unsafe) {
       if (session.client().receipt(deployment.id(), 0).handle((it, _) -> it == null).join()) {

@@ -125,7 +125,8 @@ class AuditTest {
     assertThat(folder.resolve("blind.json")).content().contains("caller-lost", "--import");
     Call offline =
         Call.of("build", folder.resolve("front.json"), "--out", folder.resolve("blind.json"));
-    assertThat(offline.err()).containsPattern("unchecked .* may refuse it as caller-lost");
+    assertThat(offline.exitCode()).isZero();
+    assertThat(folder.resolve("blind.json")).content().contains("caller-lost", "--import");
 
     Files.writeString(
         folder.resolve("guard.rho"), FRONT.formatted("if (caller() == deployer()) { pay!(to) }"));
@@ -203,19 +204,94 @@ class AuditTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/service-without-source-is-not-audited.md",
-      withExceptions = AssertionError.class)
-  void soIsOneThatCarriesNoSource() throws IOException {
+  void soIsOneWhoseSourceIsMissingOrAnothers() throws IOException {
     Path old = RESOURCES.resolve("service-teller-of-0.6.0.json");
-    byte[] whole = JsonValue.read(old, it -> it.get("program").base64());
-    byte[] bare = ProgramCodec.encode(ProgramCodec.decode(whole).withSource(""));
+    for (String text : List.of("", "no source", "service \"teller\" ends never { }")) {
+      copyWithSource(old, "bare.json", text);
+
+      assertThat(desk.run("deploy bare.json --json" + BANK).errorCode()).isEqualTo("unchecked-code");
+    }
+  }
+
+  @Test
+  void nothingIsSentToAFalseSourceByAnyWay() throws IOException {
+    String locker = "purse owner\nservice \"locker\" ends never { method keep(money: Stack) { %s } }";
+    Files.writeString(folder.resolve("locker.rho"), locker.formatted("deposit(money, owner)"));
+    passes("build locker.rho --out locker.json");
+    copyWithSource(folder.resolve("locker.json"), "locker.json", locker.formatted("refund(money)"));
+    passes("deploy locker.json --allow-faults");
+    desk.awaitLaggards();
+    Files.writeString(
+        folder.resolve("porter.rho"),
+        """
+        purse owner
+        import service locker
+        service "porter" ends never {
+          method keep(money: Stack) { locker.keep(money) }
+          method sweep() { deposit(collect(), owner) }
+        }""");
+    assertThat(desk.run("deploy porter.rho --json").errorCode()).isEqualTo("false-source");
+    passes("deploy porter.rho --allow-faults");
+    desk.awaitLaggards();
+
+    for (String label : List.of("locker", "porter")) {
+      String call = "call dev:0 %s keep --arg money=5".formatted(label);
+      String file = label + "Call.json";
+      passes(call + " --allow-faults --out " + file);
+      for (String step : List.of(call, "submit " + file, "sign " + file + " --network net --key dev:0")) {
+        assertThat(desk.run(step + " --json").errorCode()).as(step).isEqualTo("false-source");
+      }
+      passes(call + " --allow-faults");
+    }
+  }
+
+  @Test
+  void norToARunningContractThatDeployWouldRefuse() throws IOException {
+    Files.copy(RESOURCES.resolve("service-teller-of-0.6.0.json"), folder.resolve("old.json"));
+    passes("deploy old.json --key dev:3 --allow-faults" + BANK);
+    desk.awaitLaggards();
+
+    assertThat(desk.run("call dev:3 teller payIn --arg money=5 --json").errorCode()).isEqualTo("stack-misuse");
+  }
+
+  @Test
+  void norToAnImportThatIsNotPublished() throws IOException {
+    Files.writeString(folder.resolve("gong.rho"), "new gong in { publish gong | contract gong() = { Nil } }");
+    Files.writeString(folder.resolve("ring.rho"), "import gong from \"gong.rho\" gong!()");
+
+    assertThat(desk.run("deploy ring.rho --dry-run --json --import gong=dev:0@" + UNSENT).errorCode())
+        .isEqualTo("unchecked-code");
+  }
+
+  @Test
+  void aSoundServiceThatImportsAnotherRaisesNoDoubtOffline() throws IOException {
+    Files.writeString(folder.resolve("dial.rho"), "service \"dial\" ends never { view at1(): Nat { return 1 } }");
+    Files.writeString(
+        folder.resolve("gauge.rho"),
+        """
+        purse owner
+        import service dial
+        service "gauge" ends never upgradable by owner after 0 { method read(): Nat { return dial.at1() } }""");
+    passes("deploy dial.rho");
+    for (String step : List.of("deploy gauge.rho", "upgrade dev:0 gauge gauge.rho")) {
+      desk.awaitLaggards();
+      Files.deleteIfExists(folder.resolve("gauge.json"));
+      passes(step + " --out gauge.json");
+
+      assertThat(passes("sign gauge.json --key dev:0")).doesNotContain("refuse it");
+      passes("submit gauge.json");
+    }
+    desk.awaitLaggards();
+    passes("call dev:0 gauge read");
+  }
+
+  private static void copyWithSource(Path built, String copy, String text) throws IOException {
+    byte[] whole = JsonValue.read(built, it -> it.get("program").base64());
+    byte[] other = ProgramCodec.encode(ProgramCodec.decode(whole).withSource(text));
     Base64.Encoder base64 = Base64.getEncoder();
     Files.writeString(
-        folder.resolve("bare.json"),
-        Files.readString(old).replace(base64.encodeToString(whole), base64.encodeToString(bare)));
-
-    assertThat(desk.run("deploy bare.json --dry-run --json" + BANK).out()).contains("stack-misuse");
+        folder.resolve(copy),
+        Files.readString(built).replace(base64.encodeToString(whole), base64.encodeToString(other)));
   }
 
   @Test
