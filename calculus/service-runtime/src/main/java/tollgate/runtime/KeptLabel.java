@@ -14,18 +14,23 @@ import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.Records;
 
 /**
- * The label of a service that ended early. No other code may take it before the end that its
- * signers were shown, since a caller who has read the service may look it up again by name.
+ * The label of a service that has ended. No other code may take it, since a caller who has read the
+ * service may look it up again by name. Rules 7 keep it only until the end that signers were shown.
  *
  * @param payer whose deposit keeps it, or zeros if it is kept free
  */
 record KeptLabel(Hash labelKey, Hash service, Hash payer) {
   static final Gate OUTLASTS_AN_EARLY_END = Gate.since(7);
+  private static final Gate IS_FOR_GOOD = Gate.since(8);
 
   /** Labels are kept with no deposit while they take less than this part of the capacity. */
   private static final int FREE_SHARE = 64;
 
   private static final Hash FREE_COUNT = Family.KEPT_LABEL.key();
+
+  static boolean isKept(ServiceCut cut, Charter leaving) {
+    return cut.has(IS_FOR_GOOD) || (cut.has(OUTLASTS_AN_EARLY_END) && cut.timeMs < leaving.latestMs());
+  }
 
   /** Keeps the label of a service that is leaving, and returns the units that its payer puts up. */
   static long keep(Services services, Charter charter) {
@@ -37,7 +42,9 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
     Hash key = charter.labelKey();
     var label = new KeptLabel(key, charter.bindings().id(), isFree ? Hash.ZERO : charter.payer());
     services.records.put(Family.KEPT_LABEL.key(key), label.toBytes());
-    services.agenda.fileLabel(key, charter.latestMs());
+    if (!services.edition.has(IS_FOR_GOOD)) {
+      services.agenda.fileLabel(key, charter.latestMs());
+    }
     return label.units();
   }
 
@@ -58,11 +65,14 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
         : find(records, Hash.read(record, 0)).filter(it -> Arrays.equals(it.toBytes(), record));
   }
 
-  /** Its turn frees it and sends any deposit home. */
+  /** The turn that rules 7 gave it frees it and sends any deposit home, if they still hold. */
   Optional<Result> free(ServiceCut cut) {
     cut.services.agenda.removeDueLabel();
-    cut.services.records.remove(Family.KEPT_LABEL.key(labelKey));
     cut.count(Prices.rowTicks(0));
+    if (cut.has(IS_FOR_GOOD)) {
+      return Optional.empty();
+    }
+    cut.services.records.remove(Family.KEPT_LABEL.key(labelKey));
     if (units() == 0) {
       cut.services.records.add(FREE_COUNT, -1);
       return Optional.empty();

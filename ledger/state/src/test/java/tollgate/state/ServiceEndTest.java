@@ -153,7 +153,7 @@ class ServiceEndTest {
   }
 
   @Test
-  void noOtherCodeTakesALabelBeforeItsDeclaredEnd() {
+  void noOtherCodeEverTakesTheLabelOfAServiceThatEndedEarly() {
     story.call(0, "clock.close(0)", story.deploy("clock", ENDS + CLOCK));
     IntStream.range(0, 3).forEach(_ -> exchange.cut());
     assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry())))
@@ -164,7 +164,16 @@ class ServiceEndTest {
     exchange.nowMs = 2_000_000;
     exchange.cut();
     assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
-    story.deploy("clock", BANK);
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).containsExactly("label-taken");
+  }
+
+  @Test
+  void norOfOneThatReachedItsEnd() {
+    story.deploy("clock", ENDS + CLOCK);
+    exchange.nowMs = 2_000_000;
+    IntStream.range(0, 3).forEach(_ -> exchange.cut());
+
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).containsExactly("label-taken");
   }
 
   @Test
@@ -173,14 +182,10 @@ class ServiceEndTest {
     Exchange small = new Exchange(Budget.DEFAULT, Exchange.FUEL, tariff);
     ServiceStory tale = new ServiceStory(small);
     long free = Tariff.units(tariff.capacityBytes()) / 64;
-    for (long endMs : List.of(2_000_000L, 3_000_000L)) {
-      for (int ended = 1; ended <= free + 2; ended++) {
-        tale.deploy("s" + ended, "ends by %d to owner { on start { endAt(0) } }".formatted(endMs));
-        IntStream.range(0, 3).forEach(_ -> small.cut());
-        assertThat(small.ledger.held(Exchange.main(0).address()))
-            .isEqualTo(Math.max(0, ended - free));
-      }
-      small.runOut();
+    for (int ended = 1; ended <= 2 * free + 4; ended++) {
+      tale.deploy("s" + ended, "ends by 2_000_000 to owner { on start { endAt(0) } }");
+      IntStream.range(0, 3).forEach(_ -> small.cut());
+      assertThat(small.ledger.held(Exchange.main(0).address())).isEqualTo(Math.max(0, ended - free));
     }
   }
 
