@@ -11,6 +11,8 @@
 - [Saying it in the bytes](saying-it-in-the-bytes.md)
 - [Where a piece of a pool may be](pieces-of-a-pool.md)
 - [Blunt rules for plain contracts](blunt-rules.md)
+- [A total is bounded only if it follows its pot](totals-follow-their-pots.md)
+- [Prices that strangers set](strangers-prices.md)
 - [The language of services](services-language.md)
 - [The proof of a service](services-proof.md)
 - [A timer's `else` runs at once, or its source is refused](timers-and-the-end.md)

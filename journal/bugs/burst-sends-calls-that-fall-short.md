@@ -1,11 +1,9 @@
 # A burst got past the libraries' dry run for tolls
 
 - Ids: `burst-sends-calls-that-fall-short`
-- Status: open
+- Status: fixed
 - Found by: a model tester
-- Test: [`TollsTest.norDoesItSendABurstOfThem`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
-- Exposed: plain programs that trade names or code and are sent by a library
-- Meanwhile: call `dryRun` before `submit`
+- Test: [`OffersTest.aProgramThatPaysMakesNoOfferOutsideTry`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java)
 
 **Seen.** Of 1,000 calls at once that fell short of a toll, TypeScript sent 836 and Java 619. They faulted, and still made their payments.
 
@@ -15,3 +13,6 @@
 
 **The part that is safe.** `build old.json --import …` now refuses to clear a file for TypeScript if the import's own code shows that an offer is too low. No stranger's message can change that verdict.
 A shortfall that only a dry run shows is still sent, and Java sends both kinds.
+
+**Fixed in 0.8.0,** with no dry run. [A program that pays may make no offer to a stranger outside `try`](../strangers-prices.md), as a source or built. Two tests that expected `submit` to hold back files signed with `--allow-faults` went with the idea of a dry run.
+A name that an import makes is still priced when the program is built. A library does not price it again, for [old bytes](old-bytes-keep-their-flaws.md) or for an import that is pinned to another program.

@@ -1,11 +1,9 @@
 # Anyone can raise an open name's toll, and keep it
 
 - Ids: K29
-- Status: open
+- Status: fixed
 - Found by: a model, reading the records of 0.6.0
-- Test: [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
-- Exposed: plain programs that use an open name, and those that trade names or code and are sent by a library
-- Meanwhile: use imports in place of open names, and call `dryRun` before `submit`
+- Test: [`OffersTest.anOpenNameAddsNothingUnasked`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java)
 
 **Seen.** Anyone can raise an open name's toll and keep it. The libraries lack `deploy`'s dry run for tolls that no type shows.
 
@@ -22,3 +20,5 @@ Another attempt must tell an offer that the source states as its limit from one 
 **Why squatting has no fix.** A message must bring what its listener's run costs, or that run is unpaid. An open name has no owner, so the ledger cannot tell a squatter from the listener that the sender means. A cap on tolls would only let the squatter take the messages at the cap. A sender never pays more than it signed for.
 
 **Kept open,** since a model reader found that a fix is not ruled out. The argument covers squatting, and not the libraries' lack of a check.
+
+**Fixed in 0.8.0.** [Open names may add nothing to a cost](../strangers-prices.md) unless the signer gives `--fuel-max`. [The libraries' part](burst-sends-calls-that-fall-short.md) is refused by the prover.

@@ -1,11 +1,9 @@
 # A total of all tokens ever paid in or out can be driven to overflow, and lock the pot
 
 - Ids: `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6
-- Status: open
+- Status: fixed
 - Found by: a model, while it mended [running totals](running-total-overflows.md)
-- Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, `andByAllThatItPaysOut`, and `alsoIfThePotIsInAnotherMessage` for what is open
-- Exposed: a plain contract whose total is lowered by the count of the wrong stack or by a stored number, or on only some ways out of a pot in another message. On 0.6.0 a model tester locked 500,000 that way, for 76,008 of fuel
-- Meanwhile: put arithmetic on such a total under `try`, or write a service
+- Test: [`LocksTest.alsoIfThePotIsInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest`](../../calculus/prover/src/test/java/tollgate/prover/TotalsTest.java)
 
 **Cause.** `deploy` took the tokens that pass through one place in a contract to come to the supply at most. That holds only if none passes twice. It was found by reading, and not run to the fault.
 
@@ -27,3 +25,5 @@ Sums, products and differences of such fractions, as in `n - count(due) / 100 * 
 **What that attempt left.** It does not compare a whole count, or a stored number, with what is paid. Demanding exactly `count(due)` would refuse every contract that pays a balance with interest, or less a fee. Nor does it pair a total with a pot in another message.
 
 **Tried, and undone.** Letting every total of payments come to any size refuses the open case too. But it refused six sound sources in `LocksTest`, among them a pot whose total falls by exactly what it pays, and a map of balances that is multiplied by 3.
+
+**Fixed in 0.8.0.** Nothing is taken to stay within the supply. [A total is bounded only if every send shows that it follows its pot](../totals-follow-their-pots.md), or a test bounds it. That also refuses a total that falls by more than it pays, which could overflow downwards. Contracts that already run keep the flaw.

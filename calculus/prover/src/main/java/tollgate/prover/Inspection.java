@@ -122,6 +122,11 @@ public final class Inspection {
     return objection(() -> Subject.withArguments(deployment, supply, nowMs));
   }
 
+  /** The same for a run in memory, where any time will do. */
+  public static Optional<Unproved> objectionToTrial(Instance deployment, long supply, long nowMs) {
+    return objection(() -> Subject.inMemory(deployment, supply, nowMs));
+  }
+
   /** Why it should not be deployed with its imports pinned to these deployments, in order. */
   public static Optional<Unproved> objectionToPins(VerifiedProgram program, List<Hash> pins) {
     return Set.copyOf(pins).size() == pins.size()

@@ -3,6 +3,7 @@ package tollgate.prover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
@@ -17,22 +18,24 @@ import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 
 /**
- * What a ledger's types have added to a program's cost. Anyone can set the toll of an open name,
- * and a validator can lie about any type, so a signer has to agree to much more than {@code prove}
- * shows.
+ * What a ledger's types have added to a program's cost. Anyone can set the toll of an open name, so
+ * a signer has to agree to all that those add. The signer chose its imports and URIs, but a
+ * validator can lie about any type, so it has to agree to much more than {@code prove} shows.
  *
  * @param linked the program as it was proved against the ledger
  * @param own the same source proved by itself, if it has a proof so
  * @param toll the dearest shape that the ledger settled, or null if that is none
  * @param name what the source calls the name that has that shape
  * @param at where the source uses it
+ * @param isByStrangers whether open names have added any of it
  */
 public record Markup(
     VerifiedProgram linked,
     @Nullable VerifiedProgram own,
     @Nullable Shape toll,
     String name,
-    int at) {
+    int at,
+    boolean isByStrangers) {
   /** A cost may double, or else rise by this much: room for calls on a few ordinary contracts. */
   public static final long UNASKED_MAX = 500;
 
@@ -59,19 +62,17 @@ public record Markup(
 
   /** Whether it needs no agreement, whatever the arguments. */
   public boolean isModest() {
-    List<Linear> forms = fuels(linked);
     List<Linear> ownForms = own == null ? List.of() : fuels(own);
-    return dearestToll() <= UNASKED_MAX
-        && IntStream.range(0, forms.size())
-            .allMatch(
-                i ->
-                    allowed(i < ownForms.size() ? ownForms.get(i) : Linear.ZERO)
-                        .covers(forms.get(i)));
+    return !isByStrangers
+        && dearestToll() <= UNASKED_MAX
+        && covers(ownForms, fuels(linked), Markup::allowed);
   }
 
   /** Whether it needs no agreement in one call. */
   public boolean isModest(Instance call, long startMs) {
-    return dearestToll() <= UNASKED_MAX && call.bound() <= allowed(ownBound(call, startMs));
+    return !isByStrangers
+        && dearestToll() <= UNASKED_MAX
+        && call.bound() <= allowed(ownBound(call, startMs));
   }
 
   /** The bound that the source has by itself, for the same arguments. */
@@ -97,10 +98,20 @@ public record Markup(
   Unproved refusal() {
     return new Unproved(
         "toll-raised",
-        cause() + ", so this costs far more than its source shows",
+        cause() + ", so this costs more than its source shows",
         Math.max(1, Position.line(at)),
         Math.max(1, Position.column(at)),
         "Use a name from `new`, or name an import's source with `from`. To agree to the cost, give --fuel-max.");
+  }
+
+  /** Whether one proof of a source reserves all the fuel that another does. */
+  static boolean covers(VerifiedProgram one, VerifiedProgram other) {
+    return covers(fuels(one), fuels(other), UnaryOperator.identity());
+  }
+
+  private static boolean covers(List<Linear> own, List<Linear> forms, UnaryOperator<Linear> room) {
+    return IntStream.range(0, forms.size())
+        .allMatch(i -> room.apply(i < own.size() ? own.get(i) : Linear.ZERO).covers(forms.get(i)));
   }
 
   private static List<Linear> fuels(VerifiedProgram verified) {

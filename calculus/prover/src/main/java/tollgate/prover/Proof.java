@@ -3,6 +3,7 @@ package tollgate.prover;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Position;
@@ -12,24 +13,24 @@ import tollgate.prover.toll.Explanation;
 
 /** A program that the checker has accepted, with what a client needs to deploy and explain it. */
 public final class Proof implements Attempt {
-  /** A send whose shape another deployment has settled. */
-  record Settled(Shape shape, String name, int at) {}
+  /** A send's shape, and whether another deployment has settled it. */
+  record Price(Shape shape, boolean isSettled, String name, int at) {}
 
   private final VerifiedProgram program;
   private final List<ImportSpec> imports;
   private final Supplier<List<Explanation.Entry>> explanation;
-  private final List<Settled> settled;
+  private final List<Price> prices;
   private @Nullable Markup markup;
 
   Proof(
       VerifiedProgram program,
       List<ImportSpec> imports,
       Supplier<List<Explanation.Entry>> explanation,
-      List<Settled> settled) {
+      List<Price> prices) {
     this.program = program;
     this.imports = imports;
     this.explanation = explanation;
-    this.settled = settled;
+    this.prices = prices;
   }
 
   public VerifiedProgram program() {
@@ -53,20 +54,42 @@ public final class Proof implements Attempt {
 
   /** The same proof with its markup over that of the source alone. */
   Proof markedAgainst(@Nullable Proof own) {
-    if (own != null && own.program.equals(program)) {
-      return this;
-    }
-    Settled dearest =
-        settled.stream()
-            .filter(it -> !it.shape().toll().isZero() && (own == null || !own.settled.contains(it)))
-            .max(Comparator.comparingLong(it -> it.shape().toll().constant()))
-            .orElse(null);
+    return own != null && own.program.equals(program)
+        ? this
+        : marked(own, dearest(it -> own == null || !own.prices.contains(it)), false);
+  }
+
+  /**
+   * The same, if the types of open names make it or any of its sends dearer.
+   *
+   * @param unopened its proof against all the rest of the ledger, if it has one so
+   */
+  Optional<Proof> raisedByStrangers(@Nullable Proof own, @Nullable Proof unopened) {
+    Price raised = dearest(it -> unopened == null || !unopened.pays(it));
+    return raised == null && (unopened == null || Markup.covers(unopened.program, program))
+        ? Optional.empty()
+        : Optional.of(marked(own, raised, true));
+  }
+
+  private boolean pays(Price price) {
+    return prices.stream()
+        .anyMatch(it -> it.at() == price.at() && it.shape().toll().covers(price.shape().toll()));
+  }
+
+  private @Nullable Price dearest(Predicate<Price> counts) {
+    return prices.stream()
+        .filter(it -> it.isSettled() && !it.shape().toll().isZero() && counts.test(it))
+        .max(Comparator.comparingLong(it -> it.shape().toll().constant()))
+        .orElse(null);
+  }
+
+  private Proof marked(@Nullable Proof own, @Nullable Price cause, boolean isByStrangers) {
     VerifiedProgram alone = own == null ? null : own.program;
-    Proof marked = new Proof(program, imports, explanation, settled);
+    Proof marked = new Proof(program, imports, explanation, prices);
     marked.markup =
-        dearest == null
-            ? new Markup(program, alone, null, "", Position.NONE)
-            : new Markup(program, alone, dearest.shape(), dearest.name(), dearest.at());
+        cause == null
+            ? new Markup(program, alone, null, "", Position.NONE, isByStrangers)
+            : new Markup(program, alone, cause.shape(), cause.name(), cause.at(), isByStrangers);
     return marked;
   }
 }

@@ -1,6 +1,8 @@
 package tollgate.prover;
 
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Program;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
@@ -50,17 +52,27 @@ public final class Prover {
 
   /** Proves the source again without the ledger's tolls, to see what they have added. */
   private static Attempt marked(Proof linked, String source, Options options) {
-    Options alone = options.withImports(options.imports().withoutTolls()).allowingFaults();
-    Proof own =
-        attempt(source, new Linker(alone, new Linker.Library())) instanceof Proof proof
-            ? proof
-            : null;
-    Proof proof = linked.markedAgainst(own);
+    Imports ledger = options.imports();
+    Proof own = provedAgainst(ledger.withoutTolls(), source, options);
+    // A ledger whose programs are all known is the user's own, in memory.
+    boolean meetsStrangers =
+        !linked.program().program().header().opens().isEmpty() && ledger.everyProgram().isEmpty();
+    Optional<Proof> raised =
+        meetsStrangers
+            ? linked.raisedByStrangers(
+                own, provedAgainst(ledger.withOpenNames(Imports.NONE.openNames()), source, options))
+            : Optional.empty();
+    Proof proof = raised.orElseGet(() -> linked.markedAgainst(own));
     return proof
         .markup()
         .filter(it -> !options.acceptsTolls() && !it.isModest())
         .<Attempt>map(Markup::refusal)
         .orElse(proof);
+  }
+
+  private static @Nullable Proof provedAgainst(Imports imports, String source, Options options) {
+    Linker linker = new Linker(options.withImports(imports).allowingFaults(), new Linker.Library());
+    return attempt(source, linker) instanceof Proof proof ? proof : null;
   }
 
   static Attempt attempt(String text, Linker linker) {

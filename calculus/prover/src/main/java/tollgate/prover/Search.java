@@ -304,7 +304,7 @@ final class Search {
                   check(program),
                   List.copyOf(linker.specs.values()),
                   solution::explain,
-                  settled(routes));
+                  prices(routes, solution));
           return new Found(proof, flow, routes, tolls, solution);
         }
         case Tolls.Unbounded(Objection objection, Set<Integer> loops) -> {
@@ -316,16 +316,16 @@ final class Search {
     }
   }
 
-  private List<Proof.Settled> settled(Routes routes) {
-    List<Proof.Settled> settled = new ArrayList<>();
+  private List<Proof.Price> prices(Routes routes, Tolls.Solution solution) {
+    List<Proof.Price> prices = new ArrayList<>();
     for (Route route : routes.all()) {
       Shape given = route.given();
-      if (given != null && !route.sends().isEmpty()) {
-        int at = places.position(route.sends().getFirst().at());
-        settled.add(new Proof.Settled(given, route.name(), at));
+      for (Proc.Send send : route.sends()) {
+        Shape shape = given == null ? solution.shape(route) : given;
+        prices.add(new Proof.Price(shape, given != null, route.name(), places.position(send.at())));
       }
     }
-    return settled;
+    return prices;
   }
 
   private boolean lift(Set<Tolls.Capture> captures) {

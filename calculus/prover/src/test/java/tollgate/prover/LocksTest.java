@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
@@ -21,7 +20,7 @@ class LocksTest {
   }
 
   /** The word by which the refusal tells what is wrong, or "deploys". */
-  private static String verdict(String source, Data... arguments) {
+  static String verdict(String source, Data... arguments) {
     Attempt attempt = Prover.prove(source);
     Unproved why =
         attempt instanceof Proof proof
@@ -104,9 +103,11 @@ class LocksTest {
           n; deposit(pot, deployer()) | state!(n + count(pot), open, ()); sum
           n + count(m); if (caller() == deployer()) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
           n + count(m); emit(n * 3) | if (count(pot) == 0) state!(n, open, ()) else KEEP; product
-          n + count(m); emit(n * 3) | split pot at 10 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; product
-          n + count(m); KEEP | for (@own <- gifts) { emit(n * 3) | deposit(own, caller()) }; product
-          n + count(m); emit(n * 3) | deposit(pot, caller()) | retire(); product
+          n + count(m); emit(n * 3) | split pot at 10 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; deploys
+          n + count(m); emit(n * 3) | split pot at 1000000000 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; product
+          n + count(m); KEEP | for (@own <- gifts) { emit(n * 3) | deposit(own, caller()) }; deploys
+          n + count(m); emit(n * 3) | deposit(pot, caller()) | retire(); deploys
+          n + count(m); emit(n * 10000) | deposit(pot, caller()) | retire(); product
           n + count(m); if (now() > 9000) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
           n + count(m); if (open) KEEP else { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) }; product
           """)
@@ -459,9 +460,6 @@ class LocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/turnover-overflows.md",
-      withExceptions = AssertionError.class)
   void alsoIfThePotIsInAnotherMessage() {
     String source =
         """

@@ -174,14 +174,16 @@ class ProverTest {
     LongFunction<Options> tolled =
         toll ->
             Options.DEFAULT.withImports(
-                Imports.NONE.withOpenNames(
+                Imports.NONE.withRegistry(
                     _ ->
                         Optional.of(
                             ChannelType.of(new Shape(List.of(Sort.Basic.ANY), Linear.of(toll))))));
-    String source = "Nil |\n@\"orders\"!(1)";
+    String source =
+        "new lookup(`rho:registry:lookup`), r in { lookup!(`rho:id:a`, *r) |\nfor (it <- r) { it!(1) } }";
+    long own = program(source, tolled.apply(0)).fuel().constant();
 
     assertThat(program(source, tolled.apply(Markup.UNASKED_MAX)).fuel())
-        .isEqualTo(Linear.of(Markup.UNASKED_MAX + 1));
+        .isEqualTo(Linear.of(Markup.UNASKED_MAX + own));
     assertThat(refusal(source, tolled.apply(Markup.UNASKED_MAX + 1)))
         .extracting(Unproved::code, Unproved::line)
         .containsExactly("toll-raised", 2);

@@ -58,7 +58,9 @@ class SourceCheckTest {
   }
 
   private static VerifiedProgram prove(String source, Imports imports) {
-    return Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program();
+    return Prover.prove(source, Options.DEFAULT.acceptingTolls().withImports(imports))
+        .orThrow()
+        .program();
   }
 
   private static String read(Path file) {

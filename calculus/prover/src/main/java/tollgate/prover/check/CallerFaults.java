@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
@@ -40,6 +41,7 @@ final class CallerFaults {
   private static final String JOIN_ADVICE =
       "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join, `for (@all <- seen & @p <- pot)`, or by calling the payer from the body that writes. ";
 
+  private final Flow flow;
   private final Choices choices;
   private final Chances chances;
   private final Stakes stakes;
@@ -62,6 +64,7 @@ final class CallerFaults {
     Triggers triggers = new Triggers(flow, routes, _ -> false);
     Origins origins = new Origins(flow, routes);
     Custody custody = new Custody(flow, routes);
+    this.flow = flow;
     this.choices = new Choices(flow, routes, triggers, custody);
     this.chances = new Chances(flow, routes, shapes, triggers, choices);
     Payouts payouts = new Payouts(flow, routes, custody, triggers, publishers);
@@ -157,10 +160,43 @@ final class CallerFaults {
                   what,
                   Ranges.PRODUCT_ADVICE);
               object(
-                  ranges.sumsIn(proc).filter(_ -> !choices.onlyPaysIn(proc)),
+                  ranges
+                      .sumsIn(proc)
+                      .filter(
+                          it -> !choices.onlyPaysIn(proc) && !wouldBeDeclined(it.cause(), proc)),
                   what,
                   Ranges.SUM_ADVICE);
             });
+  }
+
+  /**
+   * Whether a sum is a split's amount, whose {@code else} only puts the state back. No stack covers
+   * a sum that overflows, and the fault does the same as that {@code else}.
+   */
+  private boolean wouldBeDeclined(Expr sum, Proc proc) {
+    return proc instanceof Proc.Split split
+        && split.amount().equals(sum)
+        && split.tooFew() instanceof Proc.Send back
+        && flow.nesting().takers(back).stream()
+            .limit(1)
+            .flatMap(it -> it.binds().stream())
+            .filter(
+                it ->
+                    it.channel().equals(back.channel())
+                        && it.patterns().size() == back.arguments().size())
+            .anyMatch(
+                taken ->
+                    IntStream.range(0, back.arguments().size())
+                        .allMatch(
+                            i -> {
+                              Expr sent = back.arguments().get(i);
+                              return Terms.fieldOf(
+                                      sent.equals(new Expr.Var(split.slot()))
+                                          ? split.stack()
+                                          : sent,
+                                      taken)
+                                  == i;
+                            }));
   }
 
   private void check(Proc proc) {

@@ -4,6 +4,7 @@ import static tollgate.prover.check.Subject.Stage.ARGUMENTS;
 import static tollgate.prover.check.Subject.Stage.BUILT;
 import static tollgate.prover.check.Subject.Stage.PINS;
 import static tollgate.prover.check.Subject.Stage.SOURCE;
+import static tollgate.prover.check.Subject.Stage.TRIAL;
 
 import java.util.List;
 import java.util.Set;
@@ -37,13 +38,14 @@ public final class Checks {
               CODE,
               it -> Handovers.check(it.flow, it.routes, it.shapes, it.imports, it.publishers)),
           new Check(CODE, it -> Deputies.check(it.flow, it.routes, it.imports, it.publishers)),
+          new Check(CODE, Offers::check),
           new Check(Set.of(PINS), it -> LostCallers.checkPins(it.flow, it.pins)),
           new Check(
               Set.of(ARGUMENTS),
               it ->
                   TimeArguments.check(
                       it.flow, it.routes, it.given().deployment(), it.given().nowMs())),
-          new Check(Set.of(ARGUMENTS), ArgumentFaults::check));
+          new Check(Set.of(ARGUMENTS, TRIAL), ArgumentFaults::check));
 
   private Checks() {}
 

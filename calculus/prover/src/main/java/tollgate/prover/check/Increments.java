@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -32,6 +33,8 @@ import tollgate.prover.flow.Value;
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 final class Increments {
   static final BigInteger CALLS_MAX = BigInteger.TWO.pow(32);
+
+  private static final BigInteger ITEMS_MAX = BigInteger.valueOf(Limits.ITEMS_MAX);
 
   private final Flow flow;
   private final Nesting nesting;
@@ -159,7 +162,7 @@ final class Increments {
       Proc binder = step.around();
       if (Terms.bound(binder).contains(variable)) {
         if (isStack(site) && leaves(variable, Terms.children(binder).get(step.branch()))) {
-          return Optional.of(ranges.turnover(total));
+          return Optional.of(ranges.turnover());
         }
         return binder instanceof Proc.Receive receive
             ? asAField(site, receive)
@@ -186,13 +189,13 @@ final class Increments {
           && (routes.isClosed(route) || isStack(site))) {
         BigInteger own =
             sumOf(route.sends.stream().map(it -> new Site(it.arguments().get(field), it)).toList());
-        return Optional.of(routes.isClosed(route) ? own : own.add(ranges.turnover(total)));
+        return Optional.of(routes.isClosed(route) ? own : own.add(ranges.turnover()));
       }
     }
     return Optional.empty();
   }
 
-  /** Totals in a collection, such as balances, share the steps that each one's range allows for. */
+  /** A walk meets each item once, and a collection has only so many. */
   private Optional<BigInteger> asAnItem(Site site) {
     if (!isOfOneWalk) {
       return Optional.empty();
@@ -200,18 +203,18 @@ final class Increments {
     BigInteger all = BigInteger.ZERO;
     for (Site maker : origins.behind(site)) {
       boolean isInSight = !(maker.expr() instanceof Expr.Var) && !Part.isRead(maker.expr());
-      all = all.add(isInSight && !ranges.isTotal(maker) ? sumOf(maker) : sizeOf(maker));
+      BigInteger most =
+          isInSight && !ranges.isTotal(maker) ? sumOf(maker) : sizeOf(maker).multiply(ITEMS_MAX);
+      all = all.add(ranges.backing.sumOfStored(maker).map(most::min).orElse(most));
     }
-    return Optional.of(all.min(sizeOf(site).multiply(BigInteger.valueOf(Limits.ITEMS_MAX))));
+    return Optional.of(all.min(sizeOf(site).multiply(ITEMS_MAX)));
   }
 
   /** Whether the tokens of a stack that some code has never come round within the program. */
   private boolean leaves(int stack, Proc scope) {
     List<Proc> procs = new ArrayList<>();
     Terms.forEachProc(scope, procs::add);
-    return procs.stream()
-        .flatMap(it -> new Passage(flow, routes, origins).heirsOf(stack, it))
-        .allMatch(this::leaves);
+    return procs.stream().flatMap(it -> heirsOf(stack, it)).allMatch(this::leaves);
   }
 
   private boolean leaves(int stack) {
@@ -221,6 +224,20 @@ final class Increments {
       leaving.put(stack, known);
     }
     return known;
+  }
+
+  /** The variables that a process hands a stack's tokens on to. */
+  private Stream<Integer> heirsOf(int stack, Proc proc) {
+    if (!(proc instanceof Proc.Send send)) {
+      return Terms.moves(Proc.operandsOf(proc), stack)
+          ? Terms.bound(proc).stream()
+          : Stream.empty();
+    }
+    return IntStream.range(0, send.arguments().size())
+        .filter(i -> Terms.moves(List.of(send.arguments().get(i)), stack))
+        .boxed()
+        .flatMap(i -> routes.of(send).binds().stream().map(it -> it.patterns().get(i)))
+        .flatMap(it -> Terms.wholeBinders(it).stream());
   }
 
   /**

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Data;
@@ -33,18 +32,15 @@ import tollgate.prover.flow.Value;
 /**
  * Overflows that only a deployment's arguments and its network decide. Each number gets a range: a
  * count of tokens goes up to the supply, the time goes on for a century, and a running total moves
- * by the sum of its {@link Increments}. Other deployments' own numbers are the business of the
- * {@link Hazards}.
+ * by the sum of its {@link Increments}, as far as its {@link Backing} lets it. Other deployments'
+ * own numbers are the business of the {@link Hazards}.
  */
 final class Ranges {
-  /** How far the arithmetic behind a payout is followed. A stored number may come round. */
-  private static final int PART_DEPTH_MAX = 4;
-
   static final String PRODUCT_ADVICE =
-      "Divide first, or keep the other factor small with a test such as `if (now() < end)`. A total of tokens must fall by what is paid out.";
+      "Divide first, or keep the other factor small with a test such as `if (now() < end)`. A total of tokens must be in its pot's message, and rise and fall with the pot in every send of it. Or test the total where it grows.";
 
   static final String SUM_ADVICE =
-      "Add only what is new: the count of a payment, if what is paid out is taken off again, or `now() - last` with `now()` put in the same message as the next `last`. Or test the total first, as in `if (total < 1000000000000000000)`, or `if (amount <= total)` before taking from it.";
+      "Add only what is new: the count of a payment, if the total is in its pot's message and just what is paid out is taken off again, or `now() - last` with `now()` put in the same message as the next `last`. Or test the total first, as in `if (total < 1000000000000000000)`, or `if (amount <= total)` before taking from it.";
 
   private static final long CENTURY_MS = 36_525L * 24 * 3600 * 1000;
 
@@ -60,6 +56,7 @@ final class Ranges {
   private final Origins origins;
   private final Numbers numbers;
   private final Feedback feedback;
+  final Backing backing;
   private final long supply;
   private final long nowMs;
 
@@ -70,9 +67,6 @@ final class Ranges {
 
   private final IdentityHashMap<Expr, Boolean> naturals = new IdentityHashMap<>();
 
-  /** The terms of the totals in which the same tokens can count again and again. */
-  private final Set<Expr> growing = Collections.newSetFromMap(new IdentityHashMap<>());
-
   Ranges(Flow flow, Routes routes, long supply, long nowMs) {
     this.flow = flow;
     this.routes = routes;
@@ -80,6 +74,7 @@ final class Ranges {
     this.origins = new Origins(flow, routes);
     this.numbers = new Numbers(flow, origins);
     this.feedback = new Feedback(flow, origins);
+    this.backing = new Backing(flow, routes, origins, numbers, supply);
     this.supply = supply;
     this.nowMs = nowMs;
   }
@@ -110,8 +105,8 @@ final class Ranges {
     return BigInteger.valueOf(supply);
   }
 
-  /** The most tokens that pass a total's term. */
-  BigInteger turnover(Site total) {
+  /** The most tokens that pass one place. Those that have left can be paid in again. */
+  BigInteger turnover() {
     boolean takesPayments =
         routes.all().stream()
             .anyMatch(
@@ -119,74 +114,7 @@ final class Ranges {
                     it.sorts.contains(Sort.Basic.STACK)
                         && !it.listeners.isEmpty()
                         && !routes.isClosed(it));
-    return takesPayments && growing.contains(total.expr())
-        ? supply().multiply(Increments.CALLS_MAX)
-        : supply();
-  }
-
-  /**
-   * If no payout lowers a cycle of sums or starts it afresh, tokens that go round count each time.
-   * So they do if they have a {@link Passage} that does not lower it. Otherwise they are taken to
-   * lower it as they leave.
-   */
-  private void noteTurnover(List<Site> cycle, Set<Expr> terms) {
-    boolean onlyGrows =
-        cycle.stream().allMatch(this::mayOutgrowPayouts)
-            && cycle.stream()
-                .flatMap(it -> it.operands().stream())
-                .map(origins::behind)
-                .filter(it -> it.stream().anyMatch(by -> terms.contains(by.expr())))
-                .flatMap(List::stream)
-                .allMatch(
-                    it -> terms.contains(it.expr()) || flow.nesting().takers(it.proc()).isEmpty());
-    if (onlyGrows
-        || new Passage(flow, routes, origins).inflates(cycle, triggers, this::mayOutgrowPayouts)) {
-      growing.addAll(terms);
-    }
-  }
-
-  /** A sum, or a difference that takes off a constant or a fraction which no split pays out. */
-  private boolean mayOutgrowPayouts(Site term) {
-    Op op = ((Expr.Apply) term.expr()).op();
-    return op == Op.ADD || (op == Op.SUBTRACT && isUnpaidPart(term.operand(1), PART_DEPTH_MAX));
-  }
-
-  private boolean isUnpaidPart(Site amount, int depth) {
-    return depth > 0
-        && origins.behind(amount).stream().allMatch(it -> isPart(it, depth) && !isSplitOff(it));
-  }
-
-  private boolean isPart(Site amount, int depth) {
-    Predicate<Site> isPart = it -> isUnpaidPart(it, depth - 1);
-    return isKnown(amount.expr())
-        || (amount.expr() instanceof Expr.Apply it
-            && switch (it.op()) {
-              case DIVIDE, REMAINDER -> true;
-              case ADD, MULTIPLY -> amount.operands().stream().allMatch(isPart);
-              case SUBTRACT -> amount.operands().stream().anyMatch(isPart);
-              default -> false;
-            });
-  }
-
-  private boolean isSplitOff(Site amount) {
-    Predicate<Site> isTheAmount =
-        it -> amount.isSameTerm(it) || (!isKnown(it.expr()) && areAlike(it.expr(), amount.expr()));
-    return flow.procs.stream()
-        .anyMatch(
-            it ->
-                it instanceof Proc.Split split
-                    && origins.behind(new Site(split.amount(), split)).stream()
-                        .anyMatch(isTheAmount));
-  }
-
-  private static boolean areAlike(Expr one, Expr other) {
-    if (one instanceof Expr.Apply a && other instanceof Expr.Apply b) {
-      return a.op() == b.op()
-          && a.operands().size() == b.operands().size()
-          && IntStream.range(0, a.operands().size())
-              .allMatch(i -> areAlike(a.operands().get(i), b.operands().get(i)));
-    }
-    return one.equals(other);
+    return takesPayments ? supply().multiply(Increments.CALLS_MAX) : supply();
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */
@@ -212,7 +140,7 @@ final class Ranges {
   }
 
   private Range untested(Site site) {
-    return madeBy(origins.behind(site));
+    return madeBy(origins.behind(site)).within(backing.of(site));
   }
 
   private Range madeBy(List<Site> terms) {
@@ -336,7 +264,6 @@ final class Ranges {
     Set<Expr> terms = Collections.newSetFromMap(new IdentityHashMap<>());
     cycle.forEach(it -> terms.add(it.expr()));
     boolean isOfOneWalk = !isKept(terms);
-    noteTurnover(cycle, terms);
     List<Site> starts = new ArrayList<>();
     Range drift = Range.ZERO;
     boolean turnsOver = false;

@@ -28,7 +28,8 @@ public final class Subject {
     SOURCE,
     BUILT,
     PINS,
-    ARGUMENTS
+    ARGUMENTS,
+    TRIAL
   }
 
   record Given(Instance deployment, LongSupplier supply, long nowMs) {}
@@ -115,6 +116,13 @@ public final class Subject {
     Subject subject =
         new Subject(Stage.ARGUMENTS, deployment.program(), List.of(deployment.inputs()));
     subject.given = new Given(deployment, supply, nowMs);
+    return subject;
+  }
+
+  /** The same on a ledger in memory, whose clock says nothing of the times that were meant. */
+  public static Subject inMemory(Instance deployment, long supply, long nowMs) {
+    Subject subject = new Subject(Stage.TRIAL, deployment.program(), List.of(deployment.inputs()));
+    subject.given = new Given(deployment, () -> supply, nowMs);
     return subject;
   }
 

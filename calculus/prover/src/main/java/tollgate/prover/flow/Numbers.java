@@ -139,8 +139,21 @@ public final class Numbers {
         .anyMatch(
             it ->
                 (it.op() == Op.LESS || (mayBeEqual && it.op() == Op.LESS_OR_EQUAL))
-                    && nesting.isSame(it.left(), low.expr())
+                    && (nesting.isSame(it.left(), low.expr()) || countsAPartOf(low, it.left()))
                     && high.test(it.right()));
+  }
+
+  /** Whether a number is the count of a stack that was split off at an amount. */
+  private boolean countsAPartOf(Site number, Expr amount) {
+    return nesting.resolve(number.expr()) instanceof Expr.Apply count
+        && count.op() == Op.STACK_COUNT
+        && nesting.around(number.proc()).stream()
+            .anyMatch(
+                it ->
+                    it.around() instanceof Proc.Split split
+                        && it.branch() == 0
+                        && count.operands().getFirst().equals(new Expr.Var(split.slot()))
+                        && nesting.isSame(split.amount(), amount));
   }
 
   /** Whether a test against a literal has shown that. */

@@ -29,6 +29,7 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
+import tollgate.kernel.check.Instance;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
@@ -36,6 +37,7 @@ import tollgate.protocol.Supply;
 import tollgate.protocol.WholeRun;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
 import tollgate.prover.Proof;
 import tollgate.schema.Json;
 import tollgate.schema.Shapes;
@@ -196,7 +198,18 @@ final class RunCommand implements Action {
                           "no file before " + source.path() + " has published \"" + label + "\""))
               .pinned());
     }
-    return Optional.of(sandbox.deploy(intent.build(), cast.signers(), proof.program()));
+    Intent whole = intent.build();
+    List<Hash> addresses = purses.stream().map(Purse::address).toList();
+    // The run itself shows the faults of a program that offers others no name to call.
+    boolean isCallable = !header.publications().isEmpty() || !header.opens().isEmpty();
+    if (isCallable
+        && !options.allowsFaults
+        && proof.program().instantiate(values, addresses, sandbox.timeMs())
+            instanceof Instance call) {
+      Inspection.objectionToTrial(call, funded.size() * Sandbox.BALANCE, sandbox.timeMs())
+          .ifPresent(source::proved);
+    }
+    return Optional.of(sandbox.deploy(whole, cast.signers(), proof.program()));
   }
 
   private Arguments.Addresses references(Sandbox sandbox) {

@@ -70,7 +70,7 @@ public record SourceFile(Path path, String text) {
     return options.withImports(options.imports().withSources(this::sibling));
   }
 
-  private Proof proved(Attempt attempt) {
+  Proof proved(Attempt attempt) {
     return switch (attempt) {
       case Proof proof -> proof;
       case Unproved why -> {

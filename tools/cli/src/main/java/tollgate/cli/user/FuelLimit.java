@@ -24,7 +24,7 @@ final class FuelLimit {
         "Agree to a bound of up to this, whatever tolls others have set.",
         "Default: twice what prove shows, or "
             + Markup.UNASKED_MAX
-            + " more. For a call: "
+            + " more, but nothing for open names. For a call: "
             + METHOD_UNASKED_MAX
             + "."
       })

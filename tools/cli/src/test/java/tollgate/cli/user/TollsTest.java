@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,13 +15,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
-import tollgate.protocol.Deployment;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -138,33 +135,29 @@ class TollsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/open-names-toll-can-be-raised.md",
-      withExceptions = AssertionError.class)
-  void theLibrarySendsNothingThatCannotPayAToll() throws IOException {
-    openKiosk(" --key dev:7");
-    desk.run("deploy customer.json --import open=dev:7 --allow-faults --out unpaid.json");
+  void noLibraryGetsAProgramThatCouldPayWithoutItsOrder() throws IOException {
+    Files.writeString(
+        folder.resolve("pizza.rho"),
+        "deposit(draw(payer, 900), deployer()) | for (till: Name<10> <<- @\"pizzas\") { till!(1) }");
 
-    assertThat(submittedByLibrary("unpaid.json")).isInstanceOf(Fate.Invalid.class);
+    assertThat(desk.run("build pizza.rho --out pizza.json --json").errorCode())
+        .isEqualTo("toll-unknown");
+    assertThat(desk.run("build pizza.rho --allow-faults --out pizza.json").exitCode()).isZero();
+    assertThat(desk.run("deploy pizza.json --out sent.json --json").errorCode())
+        .isEqualTo("toll-unknown");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/burst-sends-calls-that-fall-short.md",
-      withExceptions = AssertionError.class)
-  void norDoesItSendABurstOfThem() throws IOException {
-    openKiosk(" --key dev:10");
-    List<Deployment> burst = new ArrayList<>();
-    for (int i = 0; i < 20; i++) {
-      String file = "burst" + i + ".json";
-      desk.run("deploy customer.json --import open=dev:10 --allow-faults --out " + file);
-      burst.add(DeploymentFile.read(folder.resolve(file)));
-    }
+  void evenASmallTollOnAnOpenNameNeedsAgreement() throws IOException {
+    runs(
+        "perch",
+        "new burn in { contract @\"notes\"(_) = { burn!(90) } | " + BURN + " }",
+        " --key dev:7");
 
-    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
-      var sent = burst.stream().map(client::submit).toList();
-      assertThat(sent).noneMatch(it -> it.join().fate() instanceof Fate.Final);
-    }
+    assertThat(deploy("note", "@\"notes\"!(1)", "").errorCode()).isEqualTo("toll-raised");
+    assertThat(desk.run("build note.rho --out note.json --json").errorCode())
+        .isEqualTo("toll-raised");
+    assertThat(desk.run("deploy note.rho --fuel-max 457 --json").exitCode()).isZero();
   }
 
   @Test

@@ -1,0 +1,96 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
+
+/** A price that a stranger sets neither parts a payment from its order, nor raises a cost. */
+class OffersTest {
+  private static final String PAY = "deposit(draw(payer, 900), shop)";
+
+  private static String source(String body) {
+    return "param shop: Address " + body.replace("PAY", PAY);
+  }
+
+  private static String verdict(String source, Options options) {
+    return Prover.prove(source, options) instanceof Unproved why ? why.code() : "proves";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PAY | for (till: Name<10> <<- @0) { till!(1) }",
+        "new done in { for (till: Name<10> <<- @0) { till!(1) | done!() } | for (<- done) { PAY } }",
+        "PAY | for (till: Name<10> <= @0) { till!(1) }",
+        "PAY | for (till <<- @0) { till!(1) }",
+        "PAY | for (@(till, _) <<- @0) { @till!(1) }",
+        "PAY | for (@tills <<- @0) { @(tills.nth(0))!(1) }",
+        "PAY | new r in { @0!(*r) | for (till: Name<10> <- r) { till!(1) } }",
+        "PAY | new go in { contract go(it) = { it!(1) } | for (till: Name<10> <<- @0) { go!(*till) } }",
+        "PAY | for (job <- @0) { *job }"
+      })
+  void aProgramThatPaysMakesNoOfferOutsideTry(String body) {
+    assertThat(verdict(source(body), Options.DEFAULT)).isEqualTo("toll-unknown");
+
+    Options careless = Options.DEFAULT.allowingFaults().withoutSource();
+    Proof built = Prover.prove(source(body), careless).orThrow();
+    assertThat(Inspection.objectionToBuilt(built.program(), Map.of()).map(Unproved::code))
+        .contains("toll-unknown");
+  }
+
+  @Test
+  void norOnAUriThatNoLedgerHasPriced() {
+    String body =
+        "PAY | new lookup(`rho:registry:lookup`), r in { lookup!(`rho:id:a`, *r) | for (it <- r) { it!(1) } }";
+    Options priced = Options.DEFAULT.withImports(Imports.NONE.withRegistry(_ -> tolled(9)));
+
+    assertThat(verdict(source(body), Options.DEFAULT)).isEqualTo("toll-unknown");
+    assertThat(verdict(source(body), priced)).isEqualTo("proves");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for (till: Name<10> <<- @0) { try { till!(1) | PAY } else { emit(0) } }",
+        "for (till: Name<10> <<- @0) { try { till!(1, draw(payer, 900)) } else { emit(0) } }",
+        "for (till: Name<10> <<- @0) { till!(1) }",
+        "PAY | @0!(1)"
+      })
+  void anOfferThatCanLoseNothingProves(String body) {
+    assertThat(verdict(source(body), Options.DEFAULT)).isEqualTo("proves");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          @0!(1); 0; proves
+          @0!(1); 1; toll-raised
+          @0!(1); 455; toll-raised
+          new r in { publish r | contract r() = { @0!(1) } }; 1; toll-raised
+          {% @0!(1) %}[draw(payer, 50)]; 1; toll-raised
+          contract @0(@x) = { emit(x) } | @0!(1); 100; toll-raised
+          for (@x <- @0) { emit(x) }; 100; proves
+          """)
+  void anOpenNameAddsNothingUnasked(String source, long toll, String expected) {
+    Options options = Options.DEFAULT.withImports(Imports.NONE.withOpenNames(_ -> tolled(toll)));
+
+    assertThat(verdict(source, options)).isEqualTo(expected);
+    assertThat(verdict(source, options.acceptingTolls())).isEqualTo("proves");
+  }
+
+  private static Optional<ChannelType> tolled(long toll) {
+    return Optional.of(ChannelType.of(new Shape(List.of(Sort.Basic.ANY), Linear.of(toll))));
+  }
+}
