@@ -29,7 +29,8 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
   private static final Hash FREE_COUNT = Family.KEPT_LABEL.key();
 
   static boolean isKept(ServiceCut cut, Charter leaving) {
-    return cut.has(IS_FOR_GOOD) || (cut.has(OUTLASTS_AN_EARLY_END) && cut.timeMs < leaving.latestMs());
+    return cut.has(IS_FOR_GOOD)
+        || (cut.has(OUTLASTS_AN_EARLY_END) && cut.timeMs < leaving.latestMs());
   }
 
   /** Keeps the label of a service that is leaving, and returns the units that its payer puts up. */

@@ -225,8 +225,7 @@ final class Turn {
 
   /** The service's own deposit opens the heir's purse and accounts, if it must. */
   private Result leave() {
-    boolean keepsLabel =
-        KeptLabel.isKept(cut, charter);
+    boolean keepsLabel = KeptLabel.isKept(cut, charter);
     long units = charter.units() - (keepsLabel ? KeptLabel.keep(cut.services, charter) : 0);
     Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
     transaction.payHeir(Stack.TOKEN, charter.address(), charter.heir());

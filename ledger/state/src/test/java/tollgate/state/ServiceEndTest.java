@@ -164,7 +164,8 @@ class ServiceEndTest {
     exchange.nowMs = 2_000_000;
     exchange.cut();
     assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
-    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).containsExactly("label-taken");
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry())))
+        .containsExactly("label-taken");
   }
 
   @Test
@@ -173,7 +174,8 @@ class ServiceEndTest {
     exchange.nowMs = 2_000_000;
     IntStream.range(0, 3).forEach(_ -> exchange.cut());
 
-    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).containsExactly("label-taken");
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry())))
+        .containsExactly("label-taken");
   }
 
   @Test
@@ -185,7 +187,8 @@ class ServiceEndTest {
     for (int ended = 1; ended <= 2 * free + 4; ended++) {
       tale.deploy("s" + ended, "ends by 2_000_000 to owner { on start { endAt(0) } }");
       IntStream.range(0, 3).forEach(_ -> small.cut());
-      assertThat(small.ledger.held(Exchange.main(0).address())).isEqualTo(Math.max(0, ended - free));
+      assertThat(small.ledger.held(Exchange.main(0).address()))
+          .isEqualTo(Math.max(0, ended - free));
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
-import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;

@@ -209,13 +209,15 @@ class AuditTest {
     for (String text : List.of("", "no source", "service \"teller\" ends never { }")) {
       copyWithSource(old, "bare.json", text);
 
-      assertThat(desk.run("deploy bare.json --json" + BANK).errorCode()).isEqualTo("unchecked-code");
+      assertThat(desk.run("deploy bare.json --json" + BANK).errorCode())
+          .isEqualTo("unchecked-code");
     }
   }
 
   @Test
   void nothingIsSentToAFalseSourceByAnyWay() throws IOException {
-    String locker = "purse owner\nservice \"locker\" ends never { method keep(money: Stack) { %s } }";
+    String locker =
+        "purse owner\nservice \"locker\" ends never { method keep(money: Stack) { %s } }";
     Files.writeString(folder.resolve("locker.rho"), locker.formatted("deposit(money, owner)"));
     passes("build locker.rho --out locker.json");
     copyWithSource(folder.resolve("locker.json"), "locker.json", locker.formatted("refund(money)"));
@@ -238,7 +240,8 @@ class AuditTest {
       String call = "call dev:0 %s keep --arg money=5".formatted(label);
       String file = label + "Call.json";
       passes(call + " --allow-faults --out " + file);
-      for (String step : List.of(call, "submit " + file, "sign " + file + " --network net --key dev:0")) {
+      for (String step :
+          List.of(call, "submit " + file, "sign " + file + " --network net --key dev:0")) {
         assertThat(desk.run(step + " --json").errorCode()).as(step).isEqualTo("false-source");
       }
       passes(call + " --allow-faults");
@@ -251,21 +254,25 @@ class AuditTest {
     passes("deploy old.json --key dev:3 --allow-faults" + BANK);
     desk.awaitLaggards();
 
-    assertThat(desk.run("call dev:3 teller payIn --arg money=5 --json").errorCode()).isEqualTo("stack-misuse");
+    assertThat(desk.run("call dev:3 teller payIn --arg money=5 --json").errorCode())
+        .isEqualTo("stack-misuse");
   }
 
   @Test
   void norToAnImportThatIsNotPublished() throws IOException {
-    Files.writeString(folder.resolve("gong.rho"), "new gong in { publish gong | contract gong() = { Nil } }");
+    Files.writeString(
+        folder.resolve("gong.rho"), "new gong in { publish gong | contract gong() = { Nil } }");
     Files.writeString(folder.resolve("ring.rho"), "import gong from \"gong.rho\" gong!()");
 
-    assertThat(desk.run("deploy ring.rho --dry-run --json --import gong=dev:0@" + UNSENT).errorCode())
+    assertThat(
+            desk.run("deploy ring.rho --dry-run --json --import gong=dev:0@" + UNSENT).errorCode())
         .isEqualTo("unchecked-code");
   }
 
   @Test
   void aSoundServiceThatImportsAnotherRaisesNoDoubtOffline() throws IOException {
-    Files.writeString(folder.resolve("dial.rho"), "service \"dial\" ends never { view at1(): Nat { return 1 } }");
+    Files.writeString(
+        folder.resolve("dial.rho"), "service \"dial\" ends never { view at1(): Nat { return 1 } }");
     Files.writeString(
         folder.resolve("gauge.rho"),
         """
@@ -291,7 +298,8 @@ class AuditTest {
     Base64.Encoder base64 = Base64.getEncoder();
     Files.writeString(
         folder.resolve(copy),
-        Files.readString(built).replace(base64.encodeToString(whole), base64.encodeToString(other)));
+        Files.readString(built)
+            .replace(base64.encodeToString(whole), base64.encodeToString(other)));
   }
 
   @Test
