@@ -13,6 +13,7 @@
 - [Blunt rules for plain contracts](blunt-rules.md)
 - [A total is bounded only if it follows its pot](totals-follow-their-pots.md)
 - [Prices that strangers set](strangers-prices.md)
+- [A failed check stops the sending](checks-stop-the-sending.md)
 - [The language of services](services-language.md)
 - [The proof of a service](services-proof.md)
 - [A timer's `else` runs at once, or its source is refused](timers-and-the-end.md)

@@ -12,6 +12,8 @@ import java.util.List;
 public record Unproved(
     String code, String message, int line, int column, String advice, List<Unproved> others)
     implements Attempt {
+  public static final String UNCHECKED = "unchecked-code";
+
   public Unproved(String code, String message, int line, int column, String advice) {
     this(code, message, line, column, advice, List.of());
   }
@@ -23,6 +25,6 @@ public record Unproved(
 
   /** For code whose checks cannot be made. No line is at fault, so it has line 0. */
   public static Unproved unchecked(String why) {
-    return new Unproved("unchecked-code", why, 0, 0, "To go on unchecked, add --allow-faults.");
+    return new Unproved(UNCHECKED, why, 0, 0, "To go on unchecked, add --allow-faults.");
   }
 }

@@ -59,6 +59,7 @@ class ShortfallsTest {
   }
 
   private static String shop(String code) {
+    String change = code.contains("pot.split") ? "; refund(pay)" : "";
     return """
         purse owner
         service "shop" ends by 9000 to owner {
@@ -67,6 +68,6 @@ class ShortfallsTest {
           private method raise() { sold += 1; refund(pot) }
           method buy(n: Int, pay: Stack) { sold += 1; %s }
         }"""
-        .formatted(code.replaceAll("PAY<(.*?)>", "deposit(pay.split($1) else (), owner)"));
+        .formatted(code.replaceAll("PAY<(.*?)>", "deposit(pay.split($1) else (), owner)") + change);
   }
 }

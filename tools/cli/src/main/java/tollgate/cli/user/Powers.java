@@ -70,6 +70,9 @@ final class Powers {
   /** Who can replace the code behind a name, or any that it reaches, and what each can freeze. */
   static List<String> over(String label, Published called, Session session) {
     List<String> rows = overOne(Shown.quoted(label), called);
+    if (called.running().filter(it -> it.program().source().isEmpty()).isPresent()) {
+      rows.add(row("warning", Shown.quoted(label) + ": " + Review.NO_SOURCE));
+    }
     rows.addAll(overImports(LiveService.importsOf(called), session));
     return rows;
   }

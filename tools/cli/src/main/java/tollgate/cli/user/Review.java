@@ -1,6 +1,7 @@
 package tollgate.cli.user;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +36,12 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   /** A stranger chose the text, and may have made it slow to prove. */
   private static final long SECONDS_MAX = 20;
 
+  static final String NO_SOURCE = "it was deployed with no source";
   private static final String FALSE_SOURCE =
       "its source does not prove to the code that runs, so do not rely on it. It is false, or was built by another release or against other contracts";
   private static final String ADVICE = "To go on all the same, add --allow-faults.";
+
+  private static final List<String> VAGUE_LAST = List.of("false-source", Unproved.UNCHECKED);
 
   private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty(), false);
 
@@ -64,7 +68,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     if (source.equals(Optional.of(SourceCheck.ABSENT))) {
-      warnings.add("it was deployed with no source");
+      warnings.add(NO_SOURCE);
     }
     objections().forEach(it -> warnings.add(it.message()));
     return warnings;
@@ -77,6 +81,9 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     return Stream.concat(
             ofSource().stream(),
             flaw.map(why -> new Unproved(why.code(), refusal(verdict, why), 0, 0, ADVICE)).stream())
+        // An old release's flawed source no longer proves, and the flaw is what its caller must
+        // hear.
+        .sorted(Comparator.comparing(it -> VAGUE_LAST.indexOf(it.code())))
         .toList();
   }
 

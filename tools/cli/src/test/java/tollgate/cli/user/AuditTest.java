@@ -330,8 +330,14 @@ class AuditTest {
         folder.resolve("low.rho"),
         "import service range from \"range.rho\"\natomic { return range.both().low }");
 
-    passes("deploy low.rho --out low.json");
-    passes("submit low.json");
+    assertThat(desk.run("deploy low.rho --out low.json").err()).contains("carries no source");
+    passes("deploy low.rho --allow-faults --out low.json");
+
+    assertThat(passes("sign low.json --key dev:0")).doesNotContain("refuse it");
+    assertThat(passes("sign low.json --network net").lines().filter(it -> it.contains("refuse it")))
+        .singleElement()
+        .asString()
+        .contains("\"range\"", "carries no source");
   }
 
   @Test

@@ -167,10 +167,12 @@ class DeceptionTest {
     desk.run("build it.rho --import metal=dev:0 --out shop.json");
     Path built = folder.resolve("shop.json");
     Files.writeString(built, Files.readString(built).replace("\"silver\"", "\"gold\""));
-    desk.run("deploy shop.json --out swapped.json");
+    assertThat(desk.run("deploy shop.json --json").errorCode()).isEqualTo("false-source");
+    desk.run("deploy shop.json --allow-faults --out swapped.json");
     assertThat(desk.run("sign swapped.json --network net").out())
         .contains("metal = \"gold\"", "does not prove");
-    send("submit swapped.json");
+    assertThat(desk.run("submit swapped.json --json").errorCode()).isEqualTo("false-source");
+    send("submit swapped.json --allow-faults");
     assertThat(sourceCheck("name dev:0 shop")).isEqualTo("differs");
   }
 

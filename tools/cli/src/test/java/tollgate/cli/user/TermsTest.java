@@ -134,8 +134,8 @@ class TermsTest {
                 .exitCode())
         .isZero();
     Call call = desk.run("deploy call.json --import share=dev:0@" + id);
-    assertThat(call.err()).contains("would refuse it as " + code);
-    assertThat(call.exitCode()).isZero();
+    assertThat(call.err()).contains("would refuse it as " + code, "Nothing was sent");
+    assertThat(call.exitCode()).isOne();
   }
 
   /** One that has ended has no terms, just as one from before rules 6 has none. */
@@ -146,7 +146,9 @@ class TermsTest {
     Hash id = deploy(write(front) + " --allow-faults");
     assertThat(desk.run("terms " + id).out()).contains("would refuse it as caller-lost");
 
-    deploy(write("import front\nfront!(1)"));
+    String call = write("import front\nfront!(1)");
+    assertThat(desk.run("deploy " + call + " --json").errorCode()).isEqualTo("caller-lost");
+    deploy(call + " --allow-faults");
     assertThat(desk.run("terms " + id).out()).contains("may refuse it as caller-lost");
     JsonValue flaw = desk.run("terms " + id + " --json").json().get("checks").get("flaw");
     assertThat(flaw.get("certain").plain()).isEqualTo(false);

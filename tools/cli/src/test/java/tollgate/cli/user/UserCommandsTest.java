@@ -286,7 +286,7 @@ class UserCommandsTest {
   @Test
   void hexadecimalThatAnotherContractCouldPayLaterIsRefused() throws IOException {
     String later =
-        "new t in { t!() at now() + 60000 | for (<- t) { deposit(draw(payer, 1, 5), to) } }";
+        "new t in { t!() at now() + 60000 | for (<- t) { try { deposit(draw(payer, 1, 5), to) } else { Nil } } }";
     String hex = Hash.ofText("a payee or a digest").toString();
     String call = "deploy use.rho --key dev:72 --json --arg to=\"%s\".hexToBytes()".formatted(hex);
     for (String label : List.of("notary", "cashier")) {
@@ -553,7 +553,9 @@ class UserCommandsTest {
         """,
         "--key dev:26");
     JsonValue receipt =
-        deploy("import echo\necho!(\"貨\") | @\"board\"!(1)", "--key dev:27 --import echo=dev:26");
+        deploy(
+            "import echo\necho!(\"貨\") | @\"board\"!(1)",
+            "--key dev:27 --import echo=dev:26 --fuel-max 10");
     assertThat(receipt.get("output").list(JsonValue::text))
         .containsExactlyInAnyOrder("\"貨\"", "[1]");
   }
