@@ -429,7 +429,7 @@ class ServiceEndTest {
   }
 
   @Test
-  void callsStopAtOnceAndTheLabelIsFreeAfterItsDeclaredEnd() {
+  void callsStopAtOnceAndOnlyTheLabelOutlastsItsDeclaredEnd() {
     Published clock = story.deploy("clock", ENDS + CLOCK);
     CheckedCut.Entry accepted = story.block(2, "clock.set(1, 0, draw(wallet, 5))", clock);
     exchange.cut(story.block(1, "clock.close(now())", clock), accepted);
@@ -446,7 +446,8 @@ class ServiceEndTest {
     assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
     exchange.runOut();
     assertNothingIsLeft();
-    story.deploy("clock", ENDS + CLOCK);
+    assertThat(Exchange.faults(story.run(story.draft("clock", ENDS + CLOCK).entry())))
+        .containsExactly("label-taken");
   }
 
   @Test

@@ -286,9 +286,11 @@ class UserCommandsTest {
   @Test
   void hexadecimalThatAnotherContractCouldPayLaterIsRefused() throws IOException {
     String later =
-        "new t in { t!() at now() + 60000 | for (<- t) { try { deposit(draw(payer, 1, 5), to) } else { Nil } } }";
+        "new t in { t!() at now() + 60000 | for (<- t) { deposit(draw(payer, 1, 5), to) } }";
     String hex = Hash.ofText("a payee or a digest").toString();
-    String call = "deploy use.rho --key dev:72 --json --arg to=\"%s\".hexToBytes()".formatted(hex);
+    String call =
+        "deploy use.rho --key dev:72 --allow-faults --json --arg to=\"%s\".hexToBytes()"
+            .formatted(hex);
     for (String label : List.of("notary", "cashier")) {
       Files.writeString(
           folder.resolve("desk.rho"),
