@@ -77,6 +77,9 @@ final class TermGenerator {
   private final List<List<Signature>> imports;
   private final boolean issues;
 
+  /** Whether only the entry moves the end, so that timers are set past one that is final. */
+  private final boolean fixesEnd;
+
   /** The type of its stacks that are not tokens. */
   private final Type other;
 
@@ -93,6 +96,7 @@ final class TermGenerator {
     this.service = service;
     this.imports = imports;
     this.issues = service != null && !service.assets().isEmpty();
+    this.fixesEnd = service != null && service.ending() != null && oneIn(4);
     this.other = issues ? ProgramGenerator.OWN : ProgramGenerator.MONEY;
   }
 
@@ -113,7 +117,8 @@ final class TermGenerator {
     Term first = service == null ? invoke() : assign(new Term.Cell(1), Type.TOKENS);
     Term issue = issues ? all(issueTo(new Term.Purse(1)), issueTo(new Term.Purse(2))) : Term.UNIT;
     Term kept = service == null ? Term.UNIT : new Term.Assign(at(), new Term.Cell(4), usersStack());
-    return all(first, issue, kept, block(Type.UNIT, random.nextInt(3)));
+    Term end = fixesEnd ? apply(END_AT, soon(100)) : Term.UNIT;
+    return all(first, issue, kept, end, block(Type.UNIT, random.nextInt(3)));
   }
 
   private void enter(Signature signature, int methods, boolean alone) {
@@ -172,7 +177,7 @@ final class TermGenerator {
         int cell = random.nextInt(1, choice == 3 ? service.cells().size() : 5);
         yield assign(new Term.Cell(cell), service.cells().get(cell).type());
       }
-      case 6 -> service.ending() != null && oneIn(4) ? apply(END_AT, soon(300)) : null;
+      case 6 -> service.ending() != null && !fixesEnd && oneIn(4) ? apply(END_AT, soon(300)) : null;
       case 7 -> callable == 0 ? null : schedule();
       case 12 -> issueTo(address());
       case 13 -> fallible(Type.UNIT, Primitive.BURN, stackPlace());
