@@ -15,7 +15,15 @@ Four validators show the same, with one dead and another's syncs at 300 ms: 2,33
 
 `Brake` measures that round. A door takes 1.875 rounds for the path, and allows 1 s of queue beyond it. The pace slows only when a certificate takes longer than a round. A lying leader can stretch the round, which makes doors more lenient, up to a path of 3 s.
 
+The leader had a window of its own, of 4 MiB a core from proposal to certificate. At 3.3 MB a second that is 1.2 s, so by arithmetic a long round would have filled it too. It is gone: the `Allowance`, which [bounds the ledger's queue](binding-finality.md), is the one window.
+
+When every vote is needed, the slowest machine's run is part of the path, and no round shows it. So a door gives retries more room by the square of its own idle share. That share used to count only below half a core, and by its fourth power, which left nothing at the third to a half that the survivors of the real run used.
+
 **Measured.** The same four validators carried 3,471 a second with none unserved, at 1,309 / 2,710 ms, on half of their cores. That is one audited run on a busy machine, with a path of 2 rounds and 750 ms of queue.
+
+In the simulator, with one of four dead and another's syncs at 300 ms, doors admit all of 10,000, and 5,488 if they are not told the round. With a needed validator that can run only 500 or 1,000 of the 1,500 offered a second, the network carries what that one can. At 500 there is first one silence of 4 s, for a cut of 2,550.
+
+**Left.** `Lag` still tells a door that its own validator is behind the quorum. The pace still follows busy cores, since fewer cuts leave those more time.
 
 **What failed,** in the model of doors.
 

@@ -18,8 +18,8 @@ import tollgate.consensus.Message.WantBlocks;
  * the clock counts the bytes that have been ordered.
  */
 final class Picker {
-  /** When this much is ordered but not certified, cuts go empty until execution has caught up. */
-  private static final long UNCERTIFIED_BYTES_PER_CAPACITY = 4 << 20;
+  /** With this much final but not certified, the {@link Brake} may be on at others. */
+  private static final long MUCH_BYTES_PER_CAPACITY = 1 << 20;
 
   /** Bundles can overtake each other, so a lane's missing block gets a little time. */
   private static final long GAP_MICROS = 150_000;
@@ -67,7 +67,7 @@ final class Picker {
 
   /** Whether blocks may wait for room: much is left to run, or half of the last cuts were full. */
   boolean mayLackRoom() {
-    return uncertifiedBytes() > uncertifiedBytesMax() / 4
+    return uncertifiedBytes() > MUCH_BYTES_PER_CAPACITY * application.capacity()
         || 2 * Integer.bitCount(fullCutBits) >= RECENT_CUTS;
   }
 
@@ -76,13 +76,9 @@ final class Picker {
   }
 
   List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
-    long openBytes = openPath.stream().mapToLong(Cut::sizeBytes).sum();
     long failedTerms =
         context.terms().termOf(view) - context.terms().termOf(order.chain().tip().cut().view());
-    long roomBytes =
-        failedTerms > FAILED_TERMS_MAX
-            ? 0
-            : Math.min(fullBytes(), uncertifiedBytesMax() - uncertifiedBytes() - openBytes);
+    long roomBytes = failedTerms > FAILED_TERMS_MAX ? 0 : fullBytes();
     Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::dueBytes));
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
@@ -191,10 +187,6 @@ final class Picker {
   private long fullBytes() {
     return Math.min(
         Cut.BYTES_MAX - Block.PAYLOAD_BYTES_MAX, (long) Cut.FULL_BYTES * application.capacity());
-  }
-
-  private long uncertifiedBytesMax() {
-    return UNCERTIFIED_BYTES_PER_CAPACITY * application.capacity();
   }
 
   private long uncertifiedBytes() {

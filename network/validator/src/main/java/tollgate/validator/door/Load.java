@@ -53,10 +53,10 @@ final class Load {
     return Math.max(COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(now)), done.get(now));
   }
 
-  /** From 1 with no cut to run, it falls steeply to 0 as the load ceases to be easy. */
+  /** From 1 with no cut to run, to 0 with always one. It is small well before that. */
   double idleness() {
-    double idle = Math.max(0, 1 - busyShare(0) / EASY_SHARE);
-    return idle * idle * idle * idle;
+    double idle = Math.max(0, 1 - busyShare(0));
+    return idle * idle;
   }
 
   /** {@code lateMicros} is how long the oldest final cut has waited to run. */

@@ -65,6 +65,24 @@ class OverloadTest {
     assertThat(backlog.hasRoomForRetries(0)).isEqualTo(may);
   }
 
+  /** When every vote is needed, the slowest machine's run makes the path longer than it seems. */
+  @ParameterizedTest
+  @CsvSource({"40, true", "95, false"})
+  void retriesGetInBehindASlowCertificateWhileTheCoreHasRoom(int busyMs, boolean may) {
+    World world = new World(1);
+    Backlog backlog = new Backlog(new FakeLoop(world), 300);
+    backlog.onRound(450_000);
+    for (int tenth = 0; tenth < 100; tenth++) {
+      world.runFor(SECOND / 10);
+      backlog.load.onRun(world.nowMicros() - 1_000L * busyMs);
+      backlog.onCertified(100_000, false, 1_200_000);
+    }
+    backlog.onRetry(Backlog.COST_MIN);
+    backlog.add(0, 1_200_000, false);
+
+    assertThat(backlog.hasRoomForRetries(0)).isEqualTo(may);
+  }
+
   @Test
   void retriesDoNotStandBehindAFlood() {
     Gate gate = loneGate();
