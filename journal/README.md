@@ -78,6 +78,7 @@
 - [Reserving an answer before making it](reserving-answers.md)
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
+- [Leaps: catching up by certified changes](leaps.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
 - [Coming back under load](returning.md)
 - [One fetcher](one-fetcher.md)

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import tollgate.kernel.check.Checker;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -10,9 +9,7 @@ public record Commons(Store store, JudgedIds judged, ProgramTable programs) {
     JudgedIds judged = new JudgedIds(store);
     store.forEach(RecordKind.JUDGED_IDS, judged::restore);
     ProgramTable programs = new ProgramTable(store);
-    programs.restore(
-        store.records(RecordKind.PROGRAM).stream().map(it -> Checker.check(it).orThrow()).toList(),
-        store.records(RecordKind.PROGRAM_USE));
+    programs.restore();
     return new Commons(store, judged, programs);
   }
 }

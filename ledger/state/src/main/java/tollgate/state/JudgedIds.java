@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -71,12 +73,25 @@ public final class JudgedIds {
 
   /** Forgets the ids that neither this cut nor a later one can judge. */
   public void beginCut(long timeMs) {
+    forgetStale(timeMs, key -> store.remove(RecordKind.JUDGED_IDS, key));
+  }
+
+  /** Follows the store's leap from a height, which has put the records with these keys. */
+  void onLeap(long fromHeight, long timeMs, List<Hash> keysPut) {
+    forgetStale(timeMs, _ -> {});
+    keysPut.stream()
+        .filter(key -> key.w1() > fromHeight)
+        .sorted()
+        .forEach(key -> restore(Objects.requireNonNull(store.get(RecordKind.JUDGED_IDS, key))));
+    bytes = sum(IdSet::bytes);
+  }
+
+  private void forgetStale(long timeMs, Consumer<Hash> onRecord) {
     firstNeeded = Math.floorDiv(timeMs - Window.GRACE_MS, SHELF_MS);
     for (Shelf shelf : shelves) {
       if (shelf.number < firstNeeded) {
         byNumber[slot(shelf.number)] = null;
-        shelf.recordHeights.forEach(
-            height -> store.remove(RecordKind.JUDGED_IDS, shelf.recordKey(height)));
+        shelf.recordHeights.forEach(height -> onRecord.accept(shelf.recordKey(height)));
       }
     }
     shelves.removeIf(shelf -> shelf.number < firstNeeded);

@@ -34,7 +34,10 @@ import tollgate.protocol.Window;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.asset.Issue;
+import tollgate.state.store.ClaimedChanges;
 import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.RecentChanges;
+import tollgate.state.store.RecordKind;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
@@ -126,8 +129,42 @@ public final class Ledger implements Contracts {
     next.migrate(commons.store());
     next.noteSwitch(commons.store(), cut.timeMs());
     commons.store().commit();
+    commons.store().recentChanges().forget();
     engine = next.open(commons);
     return applyUnder(next, cut, workers);
+  }
+
+  /**
+   * Goes to a later checkpoint under the same rules without running the cuts between, if some
+   * changes lead to its state. The caller vouches for the checkpoint.
+   *
+   * @return whether they did. If not, nothing has changed
+   */
+  public boolean leap(Checkpoint to, ClaimedChanges changes, Workers workers) {
+    Invariant.check(to.height() > checkpoint.height(), "a leap goes forward");
+    Invariant.check(to.rules() == checkpoint.rules(), "a leap crosses no switch of rules");
+    if (!commons.store().leap(changes, to, workers)) {
+      return false;
+    }
+    commons
+        .judged()
+        .onLeap(checkpoint.height(), to.timeMs(), changes.keysPut(RecordKind.JUDGED_IDS));
+    commons.programs().restore();
+    holds.onCut(checkpoint, to, rules());
+    checkpoint = to;
+    reopen();
+    storageUse = engine().storageUse();
+    return true;
+  }
+
+  /** Whether its state has the root that its checkpoint names, as it does unless it has drifted. */
+  public boolean isAtItsCheckpoint() {
+    return prove(Hash.ZERO).stateRoot().equals(checkpoint.stateRoot());
+  }
+
+  /** What peers need to {@link #leap} to the last heights. Any thread may ask. */
+  public RecentChanges recentChanges() {
+    return commons.store().recentChanges();
   }
 
   /**
@@ -151,6 +188,7 @@ public final class Ledger implements Contracts {
     Applied applied = engine().apply(checkpoint, cut, workers).under(rules.version());
     commons.store().prefetchWith(Workers.NONE);
     holds.onCut(checkpoint, applied.checkpoint(), rules);
+    commons.store().endHeight();
     checkpoint = applied.checkpoint();
     storageUse = engine().storageUse();
     return applied;

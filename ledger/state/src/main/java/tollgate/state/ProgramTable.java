@@ -1,12 +1,15 @@
 package tollgate.state;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -79,12 +82,22 @@ public final class ProgramTable {
     }
   }
 
-  /** The two kinds of record have the same keys, and so come in the same order. */
-  void restore(List<VerifiedProgram> stored, List<byte[]> uses) {
-    for (int i = 0; i < stored.size(); i++) {
-      Decoder use = new Decoder(uses.get(i));
-      programs.put(use.hash(), new Kept(stored.get(i), use.nat()));
-      bytes += stored.get(i).bytes().length;
+  /** Takes up what the store has. A program that is here already is not checked again. */
+  void restore() {
+    Map<Hash, Kept> stored = new HashMap<>();
+    for (byte[] record : store.records(RecordKind.PROGRAM_USE)) {
+      Decoder use = new Decoder(record);
+      Hash hash = use.hash();
+      VerifiedProgram known = find(hash);
+      stored.put(hash, new Kept(known == null ? load(hash) : known, use.nat()));
     }
+    programs.putAll(stored);
+    programs.keySet().retainAll(stored.keySet());
+    bytes = stored.values().stream().mapToInt(kept -> kept.program().bytes().length).sum();
+    prunedMinute = -1;
+  }
+
+  private VerifiedProgram load(Hash hash) {
+    return Checker.check(Objects.requireNonNull(store.get(RecordKind.PROGRAM, hash))).orThrow();
   }
 }

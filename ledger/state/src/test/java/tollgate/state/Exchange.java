@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,7 +82,10 @@ final class Exchange {
   /** The bytes of services' programs that it checked on the copy, whose caches were empty. */
   long checkedBytes;
 
-  private final Rulebook rulebook;
+  /** Is shown each cut before it runs. */
+  Consumer<CheckedCut> cuts = _ -> {};
+
+  final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
   private final Map<String, VerifiedProgram> pinned = new HashMap<>();
   private final TrialBalance books = new TrialBalance();
@@ -308,6 +312,7 @@ final class Exchange {
             IntStream.range(0, lanes.size())
                 .mapToObj(i -> new CheckedCut.Lane(i, lanes.get(i)))
                 .toList());
+    cuts.accept(cut);
     boolean switches = isSwitching;
     isSwitching = false;
     if (!isChecked) {
@@ -442,8 +447,12 @@ final class Exchange {
   }
 
   Ledger restored() {
+    return restored(Storage.MEMORY);
+  }
+
+  Ledger restored(Storage storage) {
     try (LedgerView view = ledger.view()) {
-      Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest());
+      Restorer restorer = Restorer.begin(view.checkpoint(), view.manifest(), storage, null);
       IntStream.range(0, view.chunkCount()).forEach(i -> restorer.add(i, view.chunk(i)));
       return restorer.finish(rulebook);
     }

@@ -12,7 +12,7 @@ import tollgate.validator.Phase;
  */
 final class WarmUp {
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final Duration FIRST_REPLAY = Duration.ofSeconds(3);
+  private static final Duration USUAL_CATCHING_UP = Duration.ofSeconds(3);
   private static final Duration CALM_SPAN = Duration.ofSeconds(1);
   private static final Duration CALM_COMPILING_MAX = Duration.ofMillis(200);
   private static final int CALM_WAITS_MAX = 60;
@@ -26,37 +26,47 @@ final class WarmUp {
 
   private static void run(Supplier<Phase> phase) {
     try {
-      awaitState(phase);
-      BackgroundPriority.lower();
+      boolean isReturning = outlastsAStart(phase);
+      if (isReturning) {
+        startVectors();
+      }
       while (!isServing(phase.get())) {
         Thread.sleep(POLL);
       }
-      awaitCalmCompilers();
-      BackgroundPriority.lowerOwn();
-      VectorWarmUp.run();
+      BackgroundPriority.lower();
+      if (!isReturning) {
+        awaitCalmCompilers();
+        startVectors();
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
   /**
-   * Building or fetching a state is mostly hashing, which is fast only once it is optimised. A
-   * replay races the network, so it gives the compiler only the time in which it may yet be left
-   * for a fetch.
+   * Leaps keep such a one near the present however slow its code is, and it serves only once that
+   * code can keep up. So all compiling comes first.
    */
-  private static void awaitState(Supplier<Phase> phase) throws InterruptedException {
-    Duration replayLeft = FIRST_REPLAY;
-    for (Phase now = phase.get(); !isServing(now); now = phase.get()) {
-      if (now == Phase.RESTORING) {
-        replayLeft = Duration.ZERO;
-      } else if (now == Phase.CATCHING_UP) {
-        replayLeft = replayLeft.minus(POLL);
-      }
-      if (replayLeft.isNegative()) {
-        return;
-      }
+  private static boolean outlastsAStart(Supplier<Phase> phase) throws InterruptedException {
+    Duration left = USUAL_CATCHING_UP;
+    for (Phase now = phase.get(); !isServing(now) && left.isPositive(); now = phase.get()) {
+      left = now == Phase.CATCHING_UP ? left.minus(POLL) : left;
       Thread.sleep(POLL);
     }
+    return !left.isPositive();
+  }
+
+  private static void startVectors() {
+    Runnable warmUp =
+        () -> {
+          try {
+            BackgroundPriority.lowerOwn();
+            VectorWarmUp.run();
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    Thread.ofPlatform().daemon().name("vector-warm-up").start(warmUp);
   }
 
   /** The vectors' code is so hot that it would be compiled before all that clients wait for. */

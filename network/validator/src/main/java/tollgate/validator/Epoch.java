@@ -25,6 +25,7 @@ import tollgate.crypto.Signer;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.ScopedLoop;
+import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.door.Lane;
@@ -40,6 +41,8 @@ import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
 import tollgate.validator.feed.KeptCuts;
+import tollgate.validator.leap.Leaper;
+import tollgate.validator.leap.Progress;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Peers;
@@ -63,6 +66,8 @@ final class Epoch implements Feeder.Origin {
       CutHold cutHold,
       Lane lane,
       Freshness freshness,
+      Progress progress,
+      Consumer<CertifiedCheckpoint> onLeap,
       ServedCertificates served,
       Application application,
       Recovery.Patient patient) {}
@@ -72,6 +77,8 @@ final class Epoch implements Feeder.Origin {
   final Role role;
   final Succession succession;
   final Recovery recovery;
+  final Leaper leaper;
+  final Leaping leaping;
   final ForkWatch forkWatch;
   final ForkEvidence evidence;
 
@@ -115,6 +122,8 @@ final class Epoch implements Feeder.Origin {
             lasting.metrics(),
             lasting.genesis().reader(),
             lasting.patient());
+    leaping = new Leaping(this, lasting);
+    leaper = new Leaper(host.loop(), peers, lasting.progress(), lasting.metrics(), leaping);
     succession = new Succession(host, committee, post.handovers(), new Incumbent());
     lasting.cuts().onEpochBegun(post.handovers(), /* isFollower= */ post instanceof Post.Follower);
     role =
@@ -415,6 +424,7 @@ final class Epoch implements Feeder.Origin {
     public boolean isBusy() {
       Executor executor = lasting.executor();
       return recovery.isLoading()
+          || leaping.isMidway()
           || lasting.keeper().writer.isWriting()
           || (ordering() instanceof Feed feed && feed.insistsOnNextCut() && !executor.hasEnded())
           || (executor.ledger().isPresent()

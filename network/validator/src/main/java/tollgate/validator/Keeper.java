@@ -22,12 +22,12 @@ import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
 import tollgate.validator.history.HistoryServer;
 import tollgate.validator.history.OldCertificates;
+import tollgate.validator.leap.LeapServer;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.snapshot.Pin;
-import tollgate.validator.snapshot.Recovery;
 import tollgate.validator.snapshot.SavedSnapshots;
 import tollgate.validator.snapshot.SnapshotWriter;
 import tollgate.validator.snapshot.Snapshots;
@@ -40,6 +40,7 @@ final class Keeper {
   final Backfill backfill;
   final Snapshots snapshots;
   final SnapshotWriter writer;
+  final LeapServer leaps;
   OldCertificates oldCertificates;
   private final Loop loop;
   private final Consumer<Certificate> onOldCertificate;
@@ -54,7 +55,9 @@ final class Keeper {
       Consumer<Certificate> onOldCertificate,
       Consumer<Runnable> syncCuts,
       BooleanSupplier isServing,
-      Runnable onSaved) {
+      Runnable onSaved,
+      LeapServer leaps) {
+    this.leaps = leaps;
     this.loop = host.loop();
     this.onOldCertificate = onOldCertificate;
     history = new History(host, settings.retention());
@@ -116,6 +119,7 @@ final class Keeper {
       writer.write(pin, cut.anchor(), certified.proofOf(i));
     }
     history.extend(records, programs);
+    leaps.onCertified(certified);
   }
 
   /** Those on a shorter branch can see the fork only by our certificate of a height of theirs. */
@@ -138,6 +142,8 @@ final class Keeper {
           case Message.PieceRequest request -> snapshots.replyToGuest(request);
           case Message.HistoryRequest request -> server.replyTo(request);
           case Message.CertificateRequest request -> server.replyTo(request);
+          case Message.RouteRequest request -> leaps.replyTo(request, /* isGuest= */ true);
+          case Message.ChangesRequest request -> leaps.replyTo(request, /* isGuest= */ true);
           default -> throw new MalformedException("that frame is no request");
         },
         reply);
@@ -152,17 +158,23 @@ final class Keeper {
     }
   }
 
-  void onFrame(int peer, byte[] frame, Recovery recovery, ForkWatch forkWatch) {
+  void onFrame(int peer, byte[] frame, Epoch epoch) {
     switch (decode(peer, frame)) {
       case null -> {}
       case Message.Offers offers -> snapshots.onOffers(peer, offers);
       case Message.PieceRequest request -> snapshots.onRequest(peer, request);
-      case Message.Piece piece -> recovery.onPiece(peer, piece);
+      case Message.Piece piece -> epoch.recovery.onPiece(peer, piece);
+      case Message.RouteRequest request ->
+          peers.servePiece(peer, leaps.replyTo(request, /* isGuest= */ false));
+      case Message.RouteReply reply -> epoch.leaper.onRoute(peer, reply);
+      case Message.ChangesRequest request ->
+          peers.servePiece(peer, leaps.replyTo(request, /* isGuest= */ false));
+      case Message.ChangesSlice slice -> epoch.leaper.onSlice(peer, slice);
       case Message.HistoryRequest request -> server.onRequest(peer, request);
       case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
       case Message.CertificateRequest request -> server.onRequest(peer, request);
       case Message.CertificateReply reply -> {
-        forkWatch.onClaim(peer, reply.votes());
+        epoch.forkWatch.onClaim(peer, reply.votes());
         oldCertificates.onReply(peer, reply);
       }
     }

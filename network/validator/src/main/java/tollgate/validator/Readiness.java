@@ -10,6 +10,7 @@ import tollgate.protocol.Handover;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
+import tollgate.validator.leap.Progress;
 
 /** Derives a validator's {@link Phase} from its parts, and logs each change. */
 final class Readiness {
@@ -24,11 +25,18 @@ final class Readiness {
   private final Executor executor;
   private final Keeper keeper;
   private final Freshness freshness;
+  private final Progress progress;
   private boolean isHalted;
   private Phase logged = Phase.STARTING;
 
   Readiness(
-      Loop loop, Supplier<Epoch> epoch, Executor executor, Keeper keeper, Freshness freshness) {
+      Loop loop,
+      Supplier<Epoch> epoch,
+      Executor executor,
+      Keeper keeper,
+      Freshness freshness,
+      Progress progress) {
+    this.progress = progress;
     this.diskWatches =
         List.of(
             new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
@@ -103,7 +111,9 @@ final class Readiness {
 
   private Phase phaseInEpoch() {
     if (executor.ledger().isPresent()) {
-      return (epoch.get().ordering().isReady() || freshness.isAtHandover()) && !isDiskStuck()
+      return (epoch.get().ordering().isReady() || freshness.isAtHandover())
+              && !isDiskStuck()
+              && !progress.isTrailing()
           ? keeper.qualify(freshness.phase(), executor.startHeight() + 1)
           : Phase.CATCHING_UP;
     }

@@ -64,6 +64,8 @@ import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
+import tollgate.validator.leap.LeapServer;
+import tollgate.validator.leap.Progress;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Guest;
@@ -90,6 +92,7 @@ public final class Validator implements Network.Receiver {
   private final Lane lane;
   private final Door door;
   private final Freshness freshness;
+  private final Progress progress;
   private final Publisher publisher;
   private final Receipts receipts;
   private final ShortReceipts shortReceipts;
@@ -150,13 +153,15 @@ public final class Validator implements Network.Receiver {
             certifier::onCertificate,
             done -> epoch().syncCuts(done),
             this::isReady,
-            this::onSaved);
+            this::onSaved,
+            new LeapServer(loop, () -> executor.ledger().map(Ledger::recentChanges)));
+    progress = new Progress(loop);
     freshness = new Freshness(loop);
     lane = new Lane(host, placeOf(peers, genesis), executor, metrics, new Proposing());
     door =
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
-    readiness = new Readiness(loop, this::epoch, executor, keeper, freshness);
+    readiness = new Readiness(loop, this::epoch, executor, keeper, freshness, progress);
     var inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::isRetired);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
@@ -188,6 +193,8 @@ public final class Validator implements Network.Receiver {
             cutHold,
             lane,
             freshness,
+            progress,
+            this::onLeap,
             served,
             new Ordered(),
             new Recovering());
@@ -388,7 +395,7 @@ public final class Validator implements Network.Receiver {
     } else if (Announcement.isFrame(frame)) {
       epoch.role.onAnnouncement(peer, frame);
     } else {
-      keeper.onFrame(peer, frame, epoch.recovery, epoch.forkWatch);
+      keeper.onFrame(peer, frame, epoch);
     }
   }
 
@@ -569,6 +576,8 @@ public final class Validator implements Network.Receiver {
       epoch.recovery.onPresentReached();
     }
     epoch.recovery.setMayHurry(freshness.phase() == Phase.READY && lane.isEasy());
+    progress.tick(certifier.highestKnown(), executor.executedHeight());
+    epoch.leaper.tick();
     epoch.recovery.tick();
     reads.tick();
     epoch.succession.tick();
@@ -582,10 +591,13 @@ public final class Validator implements Network.Receiver {
       lane.adoptOrphans(door);
     }
     feeder.tick();
+    keeper.leaps.tick();
+    epoch.peers().setMayHurry(lane.isEasy());
     keeper.snapshots.tick(keeper.history.ration().isShort(), keeper.history.ration().isCramped());
     // Old receipts can wait while the core is needed to reach the present.
-    keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
-    keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent(), /* mayHurry= */ lane.isEasy());
+    boolean keepsUp = freshness.isNearPresent() && !progress.isTrailing();
+    keeper.history.tick(/* mayScrub= */ keepsUp);
+    keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
     epoch.tick();
     readiness.tick(status().forOperators(phase()));
   }
@@ -640,6 +652,14 @@ public final class Validator implements Network.Receiver {
     lane.onCertified(certified.votes().ballot().number());
   }
 
+  /** The fate of what is pending may lie in the cuts that were passed over. */
+  private void onLeap(CertifiedCheckpoint landing) {
+    certifier.restartFrom(landing.checkpoint().height());
+    freshness.onCertified(landing);
+    lane.clear();
+    receipts.onLedgerDropped();
+  }
+
   private void onSaved() {
     metrics.count(Count.SNAPSHOTS_WRITTEN);
     epoch.settleIfSaved();
@@ -690,7 +710,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onBlock(Block block) {
       // A lane that is held back is checked only if some other leader makes its block final.
-      if (!isHeldBack(block.lane()) && !isRestoring()) {
+      if (!isHeldBack(block.lane()) && !isRestoring() && !progress.isTrailing()) {
         checks.onBlock(block);
       }
     }
@@ -702,6 +722,10 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onFinal(FinalCut cut) {
+      if (epoch.leaping.isMidway()) {
+        cut.blocks().forEach(checks::onDropped);
+        return;
+      }
       executor.onFinal(cut);
       feeder.onFinal(cut);
       lasting.cuts().onFinal(cut);
@@ -756,7 +780,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public long executedHeight() {
       // Consensus must go on, so that a validator which restarts can vote for the last checkpoint.
-      return executor.hasEnded() ? executor.finalHeight() : executor.executedHeight();
+      return executor.hasEnded() ? executor.finalHeight() : epoch.leaping.heightForOrdering();
     }
 
     @Override
@@ -815,6 +839,7 @@ public final class Validator implements Network.Receiver {
   private final class Recovering implements Recovery.Patient {
     @Override
     public void restartAt(Anchor anchor) {
+      epoch.leaping.forget();
       executor.restartAt(anchor);
       certifier.restartFrom(anchor.height());
       if (ordering().isStarted()) {
@@ -863,6 +888,11 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean isWritingSnapshot() {
       return keeper.writer.isWriting();
+    }
+
+    @Override
+    public boolean isLeaping() {
+      return epoch.leaper.isGaining();
     }
   }
 

@@ -25,6 +25,9 @@ final class Changes {
 
   private int count;
 
+  /** How much has been {@linkplain #shareWith shared}. */
+  private int sharedSize;
+
   static int valueBytes(byte[] changes, int at) {
     return Words.getShort(changes, at + Hash.BYTES);
   }
@@ -58,7 +61,14 @@ final class Changes {
     System.arraycopy(from, offset, bytes, at, length);
   }
 
+  /** Copies those that were added since the last time. */
+  void shareWith(RecentChanges recent, Section section) {
+    recent.addStrip(section, bytes, sharedSize, size - sharedSize);
+    sharedSize = size;
+  }
+
   void clear() {
+    sharedSize = 0;
     size = 0;
     count = 0;
   }

@@ -20,6 +20,10 @@ final class Journal {
 
   private static final int PACE = 3;
 
+  private static final long RECENT_BYTES_MAX = 256 << 20;
+
+  final RecentChanges recent;
+
   private final Storage storage;
   private final NodeLog log;
   private final List<Changes> changes = List.of(new Changes(), new Changes());
@@ -46,6 +50,7 @@ final class Journal {
   Journal(Storage storage) {
     this.storage = storage;
     this.log = storage.log();
+    this.recent = new RecentChanges(Math.min(RECENT_BYTES_MAX, storage.cacheBytes() / 4));
   }
 
   void goOnFrom(Version version, long keptOffset) {
@@ -62,10 +67,27 @@ final class Journal {
     turn = null;
     runs = new Runs();
     changes.forEach(Changes::clear);
+    recent.forget();
   }
 
   void beginHeight(long next) {
     height = next;
+  }
+
+  void endHeight() {
+    if (basePlace != Node.NOWHERE) {
+      share();
+      recent.endHeight(height);
+    }
+  }
+
+  void note(Section section, Change change) {
+    byte[] blob = change.blob() == null ? new byte[0] : change.blob();
+    if (section == Section.PURSES) {
+      noteBalance(change.key(), change.balance());
+    } else {
+      notePiece(change.key(), blob, 0, blob.length);
+    }
   }
 
   void noteBalance(Hash key, long balance) {
@@ -154,8 +176,13 @@ final class Journal {
     return changes.getFirst().sizeBytes() + changes.getLast().sizeBytes() > 0;
   }
 
+  private void share() {
+    Section.ALL.forEach(section -> changes.get(section.ordinal()).shareWith(recent, section));
+  }
+
   private void endRun() {
     if (hasChanges()) {
+      share();
       long before = log.end();
       runs.add(new Runs.Listed(Run.write(log, changes), before, height), heightBefore);
       changes.forEach(Changes::clear);

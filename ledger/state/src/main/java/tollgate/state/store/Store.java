@@ -19,6 +19,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.StateTree;
 
 /**
@@ -291,6 +292,46 @@ public final class Store {
   public void beginHeight(long next) {
     height = next;
     journal.beginHeight(next);
+  }
+
+  /** Says that the height which was begun has all its changes. */
+  public void endHeight() {
+    journal.endHeight();
+  }
+
+  /** Any thread may ask. */
+  public RecentChanges recentChanges() {
+    return journal.recent;
+  }
+
+  /**
+   * Takes a committed store to a later height, if some changes lead to its root. They are made in
+   * copies of the nodes, and logged only once the root is right. So wrong ones leave no trace but
+   * for nodes in the log that nothing links to.
+   *
+   * @return whether they did
+   */
+  public boolean leap(ClaimedChanges claimed, Checkpoint to, Workers workers) {
+    Invariant.check(tree.root().staleChildren == 0, "a leap is from committed state");
+    Branch before = tree.root();
+    Runnable release = tree.freeze();
+    try {
+      claimed.makeIn(tree, cache, to.height(), workers);
+      if (!tree.root().hash().equals(to.stateRoot())) {
+        tree.goBackTo(before);
+        committedChangedBytes = tree.changedBytes();
+        return false;
+      }
+    } finally {
+      release.run();
+    }
+    purseTotal = to.supply().purses();
+    beginHeight(to.height());
+    journal.recent.forget();
+    claimed.forEach(journal::note);
+    commit();
+    endHeight();
+    return true;
   }
 
   /** Hashes what has changed, and returns the state root. */

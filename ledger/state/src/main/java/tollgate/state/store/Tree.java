@@ -101,6 +101,12 @@ final class Tree {
     return frozen.recordBytes();
   }
 
+  /** Goes back to a root that is still {@linkplain #freeze frozen}. */
+  void goBackTo(Branch frozenRoot) {
+    root = frozenRoot;
+    cache.grow(Cache.loadedBytes(root) - root.heapBytes() - cache.bytes());
+  }
+
   Branch writableRoot() {
     if (newestViewed != Frozen.NONE && root.staleChildren == 0) {
       newestViewed = frozen.newestUpTo(newestViewed);

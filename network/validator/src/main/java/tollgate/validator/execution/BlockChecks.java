@@ -68,6 +68,7 @@ public final class BlockChecks {
   private Signers signers;
   private boolean isChecking;
   private boolean isGathering;
+  private boolean isHeld;
 
   public BlockChecks(
       Loop loop,
@@ -148,9 +149,15 @@ public final class BlockChecks {
     checks.forEach(urgent::remove);
   }
 
+  /** While it is held, no check begins. */
+  void setHeld(boolean now) {
+    isHeld = now;
+    checkSoon();
+  }
+
   /** Waits for the rest of the bundle, since signatures cost less together. */
   private void checkSoon() {
-    if (isChecking) {
+    if (isChecking || isHeld) {
       return;
     }
     if (isDue()) {
@@ -180,7 +187,7 @@ public final class BlockChecks {
 
   private void checkNext() {
     SequencedSet<Check> queue = urgent.isEmpty() ? early : urgent;
-    isChecking = isDue();
+    isChecking = isDue() && !isHeld;
     if (!isChecking) {
       checkSoon();
       return;

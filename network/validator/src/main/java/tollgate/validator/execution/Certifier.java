@@ -56,6 +56,10 @@ public final class Certifier {
     isStopped = true;
   }
 
+  public boolean isStopped() {
+    return isStopped;
+  }
+
   /** The greatest height that the network is known to have certified. */
   public long highestKnown() {
     return highestKnown;

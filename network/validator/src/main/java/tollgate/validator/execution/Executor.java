@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,6 +62,10 @@ public final class Executor {
   private long closingHeight;
 
   private boolean hasEnded;
+  private boolean isHeld;
+
+  /** The ledger with which a leap is being tried. No cut may follow it yet. */
+  private @Nullable GuardedLedger leaping;
 
   public Executor(
       Loop loop,
@@ -167,6 +172,8 @@ public final class Executor {
     Run current = run;
     while (current != null
         && closingHeight == 0
+        && !isHeld
+        && !current.guarded().equals(leaping)
         && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
         && !waiting.isEmpty()) {
       Waiting cut = waiting.element();
@@ -183,6 +190,68 @@ public final class Executor {
           () -> current.guarded().change(_ -> execute(current, cut, blocks)),
           result -> result.ifPresent(executed -> finish(current, executed)));
     }
+  }
+
+  /** While it is held, it neither checks nor runs what a leap is likely to pass over. */
+  public void setHeld(boolean now) {
+    if (isHeld != now) {
+      isHeld = now;
+      checks.setHeld(now);
+      runChecked();
+    }
+  }
+
+  /**
+   * Tries a leap, after the cuts that are with the worker. If it lands past the final cuts that
+   * were given, or beside them, the next must follow its anchor.
+   *
+   * @param done hears that as {@code mustJump}
+   */
+  public void leap(Leap leap, BiConsumer<Leap.Outcome, Boolean> done) {
+    Run current = Objects.requireNonNull(run);
+    leaping = current.guarded();
+    loop.work(
+        Loop.Worker.EXECUTE,
+        () -> current.guarded().change(_ -> make(current, leap)),
+        made -> {
+          leaping = null;
+          Leap.Outcome outcome = made.filter(_ -> current.equals(run)).orElse(null);
+          if (outcome == null) {
+            made.map(Leap.Outcome::pinned).ifPresent(Pin::release);
+            outcome = Leap.Outcome.failed(Leap.Result.NEEDLESS);
+          }
+          done.accept(
+              outcome, outcome.result() == Leap.Result.LANDED && landAt(leap.anchor(), outcome));
+          runChecked();
+        });
+  }
+
+  private Leap.Outcome make(Run on, Leap leap) {
+    Leap.Result result = leap.makeIn(on.ledger(), loop.assistants());
+    return result == Leap.Result.LANDED
+        ? new Leap.Outcome(
+            result, on.pinner().apply(on.ledger()).orElse(null), on.ledger().queuedBytes())
+        : Leap.Outcome.failed(result);
+  }
+
+  /** Returns whether the final cuts that wait do not lead there. */
+  private boolean landAt(Anchor anchor, Leap.Outcome outcome) {
+    Hash passed = Hash.ZERO;
+    while (!waiting.isEmpty() && waiting.element().anchor().height() <= anchor.height()) {
+      Waiting cut = waiting.remove();
+      checks.abandon(cut.checks());
+      passed = cut.anchor().cut().hash();
+    }
+    startHeight = anchor.height();
+    executedHeight = anchor.height();
+    executedTimeMs = anchor.cut().timeMs();
+    queuedBytes = outcome.queuedBytes();
+    boolean mustJump = !passed.equals(anchor.cut().hash());
+    if (mustJump) {
+      abandonWaiting();
+      finalHeight = anchor.height();
+    }
+    return mustJump;
   }
 
   /** Asks the ledger between two cuts. The answer is empty if there is none to trust. */

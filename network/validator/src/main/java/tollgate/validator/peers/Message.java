@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 9;
+  int LAST_KIND = FIRST_KIND + 13;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -66,6 +66,20 @@ public sealed interface Message {
 
   record CertificateReply(Votes votes) implements Message {}
 
+  /** Asks how to leap from a height, with about so many bytes of changes at most. */
+  record RouteRequest(long afterHeight, int bytesWanted) implements Message {
+    public static final int KIND = FIRST_KIND + 10;
+  }
+
+  /** The route is empty if the sender lacks the changes, or has certified nothing later. */
+  record RouteReply(long afterHeight, Bytes route) implements Message {}
+
+  /** Asks for a slice of what the cuts of a route changed. */
+  record ChangesRequest(long afterHeight, long toHeight, int offset) implements Message {}
+
+  /** The bytes are empty if the sender no longer has them. */
+  record ChangesSlice(ChangesRequest request, Bytes bytes) implements Message {}
+
   default byte[] toFrame() {
     Encoder out =
         switch (this) {
@@ -83,6 +97,12 @@ public sealed interface Message {
               start(4).nat(top).nat(offset).nat(length).bytes(bytes.array());
           case CertificateRequest(var height) -> start(5).nat(height);
           case CertificateReply(var votes) -> votes.encode(start(6));
+          case RouteRequest(var after, var bytesWanted) -> start(10).nat(after).nat(bytesWanted);
+          case RouteReply(var after, var route) -> start(11).nat(after).bytes(route.array());
+          case ChangesRequest(var after, var to, var offset) ->
+              start(12).nat(after).nat(to).nat(offset);
+          case ChangesSlice(ChangesRequest(var after, var to, var offset), var bytes) ->
+              start(13).nat(after).nat(to).nat(offset).bytes(bytes.array());
         };
     return out.toArray();
   }
@@ -100,6 +120,10 @@ public sealed interface Message {
       case 6 -> new CertificateReply(Votes.decode(in));
       case 7, 8 -> new PieceRequest(in.nat(), small(in), in.nat(), kind == 8);
       case 9 -> PieceRequest.forHead(in.nat(), small(in));
+      case 10 -> new RouteRequest(in.nat(), small(in));
+      case 11 -> new RouteReply(in.nat(), bytes(in));
+      case 12 -> new ChangesRequest(in.nat(), in.nat(), small(in));
+      case 13 -> new ChangesSlice(new ChangesRequest(in.nat(), in.nat(), small(in)), bytes(in));
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

@@ -27,6 +27,15 @@ public final class Peers {
   /** Slow enough that receipts do not notice, on one core. */
   static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
 
+  /**
+   * The time that a member spends on replies, while cuts leave it none to spare. That is by the
+   * clock, so the fuller its cores are, the less it serves, but never nothing.
+   */
+  static final int BUSY_MICROS_PER_SECOND = 150_000;
+
+  /** Enough for the longest leap. */
+  private static final int BUSY_BURST_MICROS = 500_000;
+
   /** No vote waits on a follower, and it stands in for several servers. */
   private static final int FOLLOWERS_UPLOAD_FACTOR = 4;
 
@@ -46,9 +55,12 @@ public final class Peers {
   private final boolean isMember;
   private final List<Integer> nearestFirst;
   private final TokenBucket total;
+  private final TokenBucket time;
 
   /** What each peer waits for, the one being read included. The first peer has the turn. */
   private final SequencedMap<Integer, Queue<Upload<?>>> uploads = new LinkedHashMap<>();
+
+  private boolean mayHurry = true;
 
   public Peers(Host host, Committee committee, int self) {
     this(host, committee, self, true, nearestTo(self, committee, host));
@@ -65,6 +77,7 @@ public final class Peers {
     long now = host.loop().nowMicros();
     int rate = (isMember ? 1 : FOLLOWERS_UPLOAD_FACTOR) * UPLOAD_BYTES_PER_SECOND;
     this.total = new TokenBucket(rate, rate / 32.0, now);
+    this.time = new TokenBucket(BUSY_MICROS_PER_SECOND, BUSY_BURST_MICROS, now);
   }
 
   /**
@@ -87,6 +100,11 @@ public final class Peers {
 
   public boolean isMember() {
     return isMember;
+  }
+
+  /** Says whether cuts leave time to spare. */
+  public void setMayHurry(boolean now) {
+    mayHurry = now || !isMember;
   }
 
   /** What the log calls a peer. */
@@ -117,6 +135,12 @@ public final class Peers {
         .filter(peer -> !host.network().isLinked(peer) || host.network().isSilent(peer))
         .sorted()
         .toList();
+  }
+
+  /** Whether a peer is likely to answer a frame of a kind. */
+  public boolean answers(int peer, int kind) {
+    Network network = host.network();
+    return network.isLinked(peer) && network.understands(peer, kind) && !network.isSilent(peer);
   }
 
   public void send(int peer, Message message) {
@@ -185,12 +209,21 @@ public final class Peers {
 
   private <T> void serveNext(Upload<T> next) {
     Loop loop = host.loop();
+    Supplier<Runnable> job =
+        () -> {
+          long begunMicros = loop.nowMicros();
+          T read = next.read().get();
+          long tookMicros = TokenBucket.workIn(loop.nowMicros() - begunMicros);
+          return () -> finish(next, read, tookMicros);
+        };
+    long now = loop.nowMicros();
     loop.after(
-        total.waitMicros(0, loop.nowMicros()),
-        () -> loop.work(Loop.Worker.BULK, next.read(), (T read) -> finish(next, read)));
+        Math.max(total.waitMicros(0, now), time.waitMicros(0, now)),
+        () -> loop.work(Loop.Worker.BULK, job, Runnable::run));
   }
 
-  private <T> void finish(Upload<T> upload, T read) {
+  private <T> void finish(Upload<T> upload, T read, long tookMicros) {
+    time.spend(mayHurry ? 0 : tookMicros, host.loop().nowMicros());
     total.spend(REPLY_OVERHEAD_BYTES + upload.bytes().applyAsInt(read), host.loop().nowMicros());
     upload.done().accept(read);
     var served = uploads.pollFirstEntry();

@@ -45,6 +45,9 @@ public final class Recovery {
     long networkHeight();
 
     boolean isWritingSnapshot();
+
+    /** Whether leaps are bringing the open ledger to the present. */
+    boolean isLeaping();
   }
 
   private enum State {
@@ -238,7 +241,7 @@ public final class Recovery {
       }
     } else if (state != State.LOADING
         && !hasEpochEnded
-        && (state != State.RUNNING || isFarBehind())) {
+        && (state != State.RUNNING || (isFarBehind() && !patient.isLeaping()))) {
       lookForSnapshot();
     } else {
       search.end();
@@ -297,7 +300,14 @@ public final class Recovery {
     return peers.committee().start().height();
   }
 
-  private boolean isFarBehind() {
+  /**
+   * Whether the open ledger may skip cuts. Whoever prefers a replay runs every one that it gets.
+   */
+  public boolean mayLeap() {
+    return state == State.RUNNING && !prefersReplay && !hasEpochEnded;
+  }
+
+  public boolean isFarBehind() {
     return isHistoryGone()
         || (!prefersReplay
             && patient.networkHeight() > patient.executedHeight() + breakEven.heights());

@@ -29,7 +29,7 @@ public enum Lie {
   SKEW_TIME,
   /** Claims to be ready, to know no certificates, and to have pruned everything. */
   FALSE_ANSWERS,
-  /** Offers snapshots that do not exist, and garbles those that do, and history too. */
+  /** Offers snapshots that do not exist, and garbles those that do, and changes and history too. */
   BAD_SNAPSHOTS,
   /** Flips a bit in some frames. */
   GARBLE,

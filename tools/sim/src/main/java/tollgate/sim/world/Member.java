@@ -19,6 +19,7 @@ import tollgate.validator.GenesisSource;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
 
 /** One validator's machine, through all its restarts. */
 public final class Member implements Machine {
@@ -41,6 +42,7 @@ public final class Member implements Machine {
   private @Nullable String whyStopped;
   private @Nullable Mouth liar;
   private boolean isTampered;
+  private boolean takesLeaps = true;
   private long skewMicros;
   private Speed speed = Speed.INSTANT;
 
@@ -198,6 +200,12 @@ public final class Member implements Machine {
     call(validator -> validator.read(0, Tampering::moveOneToken, _ -> {}));
   }
 
+  /** The same in any phase that has a ledger. */
+  public void tamperUnready() {
+    isTampered = true;
+    call(validator -> Tampering.executorOf(validator).ask(Tampering::moveOneToken, _ -> {}));
+  }
+
   /** From now on all that it sends passes through {@code mouth}, and nothing it does is judged. */
   public void corrupt(Mouth mouth) {
     liar = mouth;
@@ -247,6 +255,11 @@ public final class Member implements Machine {
     isHelpers = contents;
   }
 
+  /** Has it take its peers for those of release 0.7.0, which serve no leaps. */
+  public void forgoLeaps() {
+    takesLeaps = false;
+  }
+
   private Network network() {
     Network wire = cluster.links().networkOf(index);
     return new Network() {
@@ -263,6 +276,11 @@ public final class Member implements Machine {
       @Override
       public boolean isLinked(int peer) {
         return wire.isLinked(peer);
+      }
+
+      @Override
+      public boolean understands(int peer, int kind) {
+        return takesLeaps || kind != Message.RouteRequest.KIND;
       }
 
       @Override

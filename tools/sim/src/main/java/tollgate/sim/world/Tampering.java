@@ -4,6 +4,8 @@ import java.lang.reflect.Field;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.state.Ledger;
 import tollgate.state.store.Store;
+import tollgate.validator.Validator;
+import tollgate.validator.execution.Executor;
 
 /** Plants a drift. It takes reflection, because the product has no such back door. */
 final class Tampering {
@@ -16,6 +18,10 @@ final class Tampering {
     store.move(DevelopmentPurses.purse(1, 0).address(), 0, 1);
     store.commit();
     return true;
+  }
+
+  static Executor executorOf(Validator validator) {
+    return (Executor) field(validator, "executor");
   }
 
   private static Object field(Object owner, String name) {

@@ -127,7 +127,7 @@ class ComingBackTest {
 
   @Test
   void aDiskOlderThanThePeersCutsFetchesASnapshotAndFillsTheGap() {
-    Rig rig = new Rig(4);
+    Rig rig = new Rig(4).withoutLeaps();
     rig.payFor(6);
     MemoryDisk backup = rig.member(3).disk().copy();
     rig.payFor(40);

@@ -20,7 +20,7 @@ import tollgate.validator.peers.Message;
 
 /** Which snapshot a returning validator spends its time on. */
 class FarBehindTest {
-  private Rig rig = new Rig(1);
+  private Rig rig = new Rig(1).withoutLeaps();
   private long ownHeight;
 
   @Test
@@ -59,7 +59,7 @@ class FarBehindTest {
 
   @Test
   void aQuickReplayNeedsNoFetch() {
-    rig = new Rig(1, 4, Settings.STANDARD);
+    rig = new Rig(1, 4, Settings.STANDARD).withoutLeaps();
     rig.payFor(12);
     rig.kill(0);
     rig.payFor(12);

@@ -204,7 +204,7 @@ class HearsayTest {
 
   @Test
   void onePeersSnapshotIsFetchedIfNoOneServesTheCuts() {
-    Rig rig = new Rig(1);
+    Rig rig = new Rig(1).withoutLeaps();
     rig.payFor(1);
     rig.kill(0);
     rig.payFor(20);

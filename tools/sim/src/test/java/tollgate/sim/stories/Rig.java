@@ -88,6 +88,12 @@ final class Rig {
     return Genesis.of(new DevelopmentPurses(purses).balances());
   }
 
+  /** For stories of snapshots, which a leap would make needless. */
+  Rig withoutLeaps() {
+    cluster.members().forEach(Member::forgoLeaps);
+    return this;
+  }
+
   IntStream members() {
     return IntStream.range(0, committee.size());
   }

@@ -93,7 +93,15 @@ class SlowFetchTest {
   @Test
   @ExpectedToFail(value = "journal/bugs/slow-return.md", withExceptions = AssertionError.class)
   void oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute() {
-    Rig rig = new Rig(1, 4, Rig.SETTINGS, LARGE);
+    assertServesInAMinute(new Rig(1, 4, Rig.SETTINGS, LARGE).withoutLeaps());
+  }
+
+  @Test
+  void itDoesIfPeersStillHaveThoseChangesInMemory() {
+    assertServesInAMinute(new Rig(1, 4, Rig.SETTINGS, LARGE));
+  }
+
+  private static void assertServesInAMinute(Rig rig) {
     rig.payFor(10);
     rig.kill(0);
     rig.payFor(20);
@@ -117,7 +125,7 @@ class SlowFetchTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain(boolean isWiped) {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withoutLeaps();
     rig.payFor(1);
     if (isWiped) {
       rig.wipe(0);
@@ -155,7 +163,7 @@ class SlowFetchTest {
   /** By its end the peers have spilled that view, and pruned every snapshot from before it. */
   @Test
   void aFetchOfMinutesGetsTheViewThatItBeganWith() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(20_000), LARGE);
+    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(20_000), LARGE).withoutLeaps();
     rig.payFor(25);
     long height = rig.at(1).status().height();
     wipeOnASlowCore(rig, 1_500_000);
@@ -249,7 +257,7 @@ class SlowFetchTest {
   }
 
   private static Rig wipedOnASlowCore(int secondsBefore, long chunkMicros) {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withoutLeaps();
     rig.payFor(secondsBefore);
     wipeOnASlowCore(rig, chunkMicros);
     return rig;

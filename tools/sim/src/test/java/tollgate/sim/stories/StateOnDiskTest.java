@@ -265,7 +265,7 @@ class StateOnDiskTest {
   }
 
   private static Rig awayForLong(long seed) {
-    Rig rig = new Rig(seed, 4, Rig.SETTINGS, LARGE);
+    Rig rig = new Rig(seed, 4, Rig.SETTINGS, LARGE).withoutLeaps();
     rig.payFor(5);
     rig.kill(0);
     rig.payFor(2);

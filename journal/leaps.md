@@ -1,0 +1,42 @@
+# Leaps: catching up by certified changes
+
+## The problem
+
+On 300 validators, slow ones fell hundreds of cuts behind, stopped voting, and used up the fault limit with no one down. When a third were then killed, no receipt came for 36 s.
+On four validators at 4,000 services a second, one with a third of a core was 258 cuts behind after a minute, and a kill stopped receipts for 14.5 s.
+
+There were two ways to catch up. A replay costs as much as keeping up does, so a slow machine never gains. A snapshot drops the ledger, takes seconds, and has every peer pin a view.
+
+## The options
+
+| Way | Verdict |
+|---|---|
+| Fetch a live snapshot's changed keys, chunk by chunk, into the open ledger | Not built. A view is pinned at the *next* cut and offered once that is certified. When the slow one's vote is needed there is no next certificate, so it fails just when it matters |
+| Serve the log's runs | Not built. They end in the middle of cuts, where no certificate is, and ending one at each cut would multiply what a start replays |
+| **Keep each cut's changes in memory** | Any certified height can be served at once. It costs every node one copy of what its journal has already encoded, and up to 256 MiB |
+
+One peer serves a whole leap. Checking it in parts would take a manifest of the state, and so a pinned view. A liar therefore wastes a whole leap, of at most 32 MiB.
+The changes are staged in the store's own tree, under a view, so a wrong root is undone by going back to the viewed root. The engine is then opened again, as after a restart, which needs no knowledge of what it caches. Judged ids and checked programs are carried over.
+
+"Behind" is a time here: for how long a certified height has been known and not reached. A count of cuts means different things at 2 and at 20 cuts a second.
+
+## What went wrong on the way
+
+Single runs, on a shared machine whose load average was 15 to 70, so compare only large differences. Four validators of one core, with 2 million purses.
+
+| Build | A third of a core, at 4,000 a second: cuts behind; silence after a kill; carried afterwards |
+|---|---|
+| 0.7.0, on a quieter machine | 258; 14.5 s; 1,211 a second |
+| Leaps, running cuts while it fetches | 440; 23.6 s; 449 |
+| Resting while it fetches, merged changes, and 2 s to answer | 40; 3.3 s; 2,104 |
+
+- **Running while fetching seemed free, and was fatal.** The loop got a quarter of a third of a core, read its links seconds late, and took every server for silent. The first leap came after 35 s.
+- **A deployment changes 900 bytes, not 267.** That figure was merged over seconds. Servers now merge what they send, which gives 350, and spares the slow one the sort. The three changes of the last row were not timed apart.
+
+| Build | Seconds until it serves, after 30 s away at 6,400 a second |
+|---|---|
+| 0.7.0 | 69, 97 |
+| Leaps | 72 |
+| The compilers keep their priority, vectors warm up meanwhile, it rests only after 40 s, and a server may spend 0.5 s at once | 48 |
+
+It is at the present, and votes, after 22 to 26 s. **The rest is the JVM's warm-up:** of the 48 s, the compilers took 15.5, the collector 3.6, the loop 8.0, and running, leaping and checking 11.9.

@@ -1,0 +1,114 @@
+package tollgate.validator;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Anchor;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.state.Ledger;
+import tollgate.state.StorageUse;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.execution.Leap;
+import tollgate.validator.leap.Leaper;
+import tollgate.validator.snapshot.Pin;
+
+/**
+ * Takes an epoch's parts through its leaps. The ordering jumps only after the last of a row, or it
+ * would fetch from peers the cuts that the next one passes over.
+ */
+final class Leaping implements Leaper.Patient {
+  /** A change of 50 bytes can have a page of 4 KB copied, and this allows a third of the cache. */
+  private static final int CACHE_BYTES_PER_CHANGED_BYTE = 256;
+
+  private final Epoch epoch;
+  private final Epoch.Lasting lasting;
+  private final Executor executor;
+
+  /** Where the ledger is, if the ordering has yet to jump there. */
+  private @Nullable Anchor ahead;
+
+  private long leftHeight;
+
+  Leaping(Epoch epoch, Epoch.Lasting lasting) {
+    this.epoch = epoch;
+    this.lasting = lasting;
+    this.executor = lasting.executor();
+  }
+
+  /** Whether the cuts that the ordering delivers are of no use just now. */
+  boolean isMidway() {
+    return ahead != null;
+  }
+
+  /** The last height that has been run, as far as the ordering is to know. */
+  long heightForOrdering() {
+    return isMidway() ? leftHeight : executor.executedHeight();
+  }
+
+  /** Says that the ordering is about to jump elsewhere. */
+  void forget() {
+    ahead = null;
+  }
+
+  @Override
+  public boolean mayLeap() {
+    return epoch.recovery.mayLeap()
+        && !lasting.settings().retention().isArchive()
+        && !lasting.certifier().isStopped()
+        && !executor.hasEnded();
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return epoch.recovery.isFarBehind();
+  }
+
+  @Override
+  public long executedHeight() {
+    return executor.executedHeight();
+  }
+
+  @Override
+  public int changesBytesMax() {
+    long cacheBytes = lasting.settings().state().cacheBytes();
+    long stateBytes =
+        executor.ledger().flatMap(Ledger::storageUse).map(StorageUse::usedBytes).orElse(0L);
+    return stateBytes < cacheBytes / 2
+        ? Integer.MAX_VALUE
+        : Math.clamp(cacheBytes / CACHE_BYTES_PER_CHANGED_BYTE, 1 << 20, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void leap(Leap leap, CertifiedCheckpoint landing, Consumer<Leap.Result> done) {
+    long before = heightForOrdering();
+    executor.leap(
+        leap,
+        (outcome, mustJump) -> {
+          if (mustJump) {
+            ahead = leap.anchor();
+            leftHeight = before;
+          }
+          if (outcome.result() == Leap.Result.LANDED) {
+            lasting.onLeap().accept(landing);
+          }
+          Pin pin = outcome.pinned();
+          if (pin != null) {
+            lasting.keeper().writer.write(pin, leap.anchor(), landing);
+          }
+          done.accept(outcome.result());
+        });
+  }
+
+  @Override
+  public void setResting(boolean isResting) {
+    executor.setHeld(isResting);
+  }
+
+  @Override
+  public void goOn() {
+    Anchor anchor = ahead;
+    ahead = null;
+    if (anchor != null) {
+      epoch.ordering().jumpTo(anchor);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package tollgate.validator.leap;
+
+import static tollgate.validator.leap.LeapServer.SLICE_BYTES;
+
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.state.store.ClaimedChanges;
+import tollgate.validator.execution.Leap;
+import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
+
+/** Brings one leap from one peer: its route, and then its changes. It believes none of it. */
+final class LeapFetch {
+  /** Our own loop may be slow to read the answer. */
+  private static final long ANSWER_MICROS = 2_000_000;
+
+  /** So it must bring 4 MB a second, which is more than a full network changes. */
+  private static final long MICROS_PER_SLICE = 110_000;
+
+  /** Half of what a link holds, so that the server's votes find room there. */
+  private static final int SLICES_ASKED_MAX = 8;
+
+  enum State {
+    FETCHING,
+    WHOLE,
+    REFUSED
+  }
+
+  final int server;
+  final long afterHeight;
+
+  private final Peers peers;
+  private final Set<Message.ChangesRequest> owed = new HashSet<>();
+  private State state = State.FETCHING;
+  private long deadlineMicros;
+  private @Nullable Route route;
+  private byte[] changes = {};
+  private int askedBytes;
+
+  LeapFetch(Peers peers, int server, Message.RouteRequest request, long nowMicros) {
+    this.peers = peers;
+    this.server = server;
+    this.afterHeight = request.afterHeight();
+    this.deadlineMicros = nowMicros + ANSWER_MICROS;
+    peers.send(server, request);
+  }
+
+  State state() {
+    return state;
+  }
+
+  boolean isLost(long nowMicros) {
+    return state == State.FETCHING
+        && (nowMicros > deadlineMicros || !peers.answers(server, Message.RouteRequest.KIND));
+  }
+
+  Route route() {
+    return Objects.requireNonNull(route);
+  }
+
+  /** Throws {@link MalformedException} at a lie. */
+  void onRoute(Message.RouteReply reply, long nowMicros) {
+    if (route != null || reply.afterHeight() != afterHeight) {
+      return;
+    }
+    if (reply.route().length() == 0) {
+      state = State.REFUSED;
+      return;
+    }
+    route = Decoder.whole(reply.route().array(), Route::decode);
+    changes = new byte[route.changesBytes()];
+    deadlineMicros =
+        nowMicros + ANSWER_MICROS + MICROS_PER_SLICE * Math.ceilDiv(changes.length, SLICE_BYTES);
+    askForMore();
+  }
+
+  void onSlice(Message.ChangesSlice slice) {
+    if (state != State.FETCHING || !owed.remove(slice.request())) {
+      return;
+    }
+    int offset = slice.request().offset();
+    byte[] bytes = slice.bytes().array();
+    if (bytes.length == Math.min(SLICE_BYTES, changes.length - offset)) {
+      System.arraycopy(bytes, 0, changes, offset, bytes.length);
+      askForMore();
+    } else {
+      state = State.REFUSED;
+    }
+  }
+
+  /** For any thread, once it is whole. Throws {@link MalformedException} at a lie. */
+  Leap checked(Committee committee) {
+    route().check(afterHeight, committee);
+    return new Leap(route().anchor(), route().way().chain(), ClaimedChanges.decode(changes));
+  }
+
+  private void askForMore() {
+    for (;
+        askedBytes < changes.length && owed.size() < SLICES_ASKED_MAX;
+        askedBytes += SLICE_BYTES) {
+      var request = new Message.ChangesRequest(afterHeight, route().toHeight(), askedBytes);
+      owed.add(request);
+      peers.send(server, request);
+    }
+    state = owed.isEmpty() ? State.WHOLE : state;
+  }
+}

@@ -1,0 +1,129 @@
+package tollgate.validator.leap;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.consensus.Anchor;
+import tollgate.crypto.Votes;
+import tollgate.host.Loop;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.store.RecentChanges;
+import tollgate.validator.execution.Certified;
+import tollgate.validator.execution.Executed;
+import tollgate.validator.peers.Message;
+
+/** Serves leaps from memory. It pins nothing, reads no disk and hashes nothing. */
+public final class LeapServer {
+  /** An array of half a megabyte is humongous to G1. */
+  static final int SLICE_BYTES = 448 << 10;
+
+  /** An anchor is large, so beside the newest only one in so many heights is kept. */
+  private static final int HEIGHTS_PER_LANDING = 8;
+
+  private record Landing(Anchor anchor, Votes votes) {}
+
+  private final Supplier<Optional<RecentChanges>> changes;
+  private final ServedChanges toPeers;
+  private final ServedChanges toGuests;
+
+  /** With no height missing, and none but the first that ends an epoch. */
+  private final NavigableMap<Long, Checkpoint> checkpoints = new TreeMap<>();
+
+  private final NavigableMap<Long, Landing> landings = new TreeMap<>();
+
+  /** {@code changes} gives those of the ledger that is open. */
+  public LeapServer(Loop loop, Supplier<Optional<RecentChanges>> changes) {
+    this.changes = changes;
+    this.toPeers = new ServedChanges(loop);
+    this.toGuests = new ServedChanges(loop);
+  }
+
+  public void tick() {
+    toPeers.dropIdle();
+    toGuests.dropIdle();
+  }
+
+  public void onCertified(Certified certified) {
+    Checkpoint below = certified.cuts().getFirst().previous();
+    Executed last = certified.cuts().getLast();
+    if (checkpoints.isEmpty() || checkpoints.lastKey() != below.height() || last.ending() != null) {
+      checkpoints.clear();
+      landings.clear();
+    }
+    if (last.ending() != null) {
+      return;
+    }
+    checkpoints.put(below.height(), below);
+    certified.cuts().forEach(cut -> checkpoints.put(cut.height(), cut.checkpoint()));
+    if (below.height() / HEIGHTS_PER_LANDING == last.height() / HEIGHTS_PER_LANDING) {
+      landings.remove(below.height());
+    }
+    landings.put(last.height(), new Landing(last.anchor(), certified.votes()));
+    checkpoints.headMap(last.height() - RecentChanges.HEIGHTS_MAX).clear();
+    landings.headMap(checkpoints.firstKey()).clear();
+  }
+
+  /** What makes the reply, on the bulk worker. */
+  public Supplier<Optional<Message>> replyTo(Message.RouteRequest request, boolean isGuest) {
+    long after = request.afterHeight();
+    RecentChanges recent = changes.get().orElse(null);
+    Landing landing = recent == null ? null : landingFor(request, recent);
+    if (recent == null || landing == null) {
+      return () -> Optional.of(new Message.RouteReply(after, Bytes.EMPTY));
+    }
+    long to = landing.anchor.height();
+    var way =
+        new CertifiedCheckpoint(
+            List.copyOf(checkpoints.subMap(after, true, to, true).values()), landing.votes);
+    return () ->
+        Optional.of(
+            new Message.RouteReply(
+                after,
+                (isGuest ? toGuests : toPeers)
+                    .between(after, to, recent)
+                    .map(all -> Bytes.wrap(new Route(landing.anchor, way, all.length).toBytes()))
+                    .orElse(Bytes.EMPTY)));
+  }
+
+  /** The same. */
+  public Supplier<Optional<Message>> replyTo(Message.ChangesRequest request, boolean isGuest) {
+    // What is not certified may be a drift, and would be taken for a lie.
+    Optional<RecentChanges> recent =
+        changes.get().filter(_ -> checkpoints.containsKey(request.toHeight()));
+    ServedChanges served = isGuest ? toGuests : toPeers;
+    return () ->
+        Optional.of(
+            new Message.ChangesSlice(
+                request,
+                recent
+                    .flatMap(it -> served.between(request.afterHeight(), request.toHeight(), it))
+                    .map(all -> sliceOf(all, request.offset()))
+                    .orElse(Bytes.EMPTY)));
+  }
+
+  private static Bytes sliceOf(byte[] all, int offset) {
+    int from = Math.min(offset, all.length);
+    return Bytes.wrap(Arrays.copyOfRange(all, from, Math.min(all.length, from + SLICE_BYTES)));
+  }
+
+  /** The newest within the wanted size, or else the first. */
+  private @Nullable Landing landingFor(Message.RouteRequest request, RecentChanges recent) {
+    long after = request.afterHeight();
+    long bytesWanted = Math.min(request.bytesWanted(), RecentChanges.MERGED_BYTES_MAX - 64);
+    Landing best = null;
+    for (Landing next : landings.tailMap(after, false).values()) {
+      long bytes = recent.sizeBytes(after, next.anchor.height()).orElse(Long.MAX_VALUE);
+      if (best != null && bytes > bytesWanted) {
+        break;
+      }
+      best = next;
+    }
+    return checkpoints.containsKey(after) ? best : null;
+  }
+}

@@ -1,0 +1,52 @@
+package tollgate.validator.leap;
+
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.MalformedException;
+import tollgate.consensus.Anchor;
+import tollgate.crypto.Committee;
+import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
+import tollgate.state.store.RecentChanges;
+
+/**
+ * All of a leap but its changes.
+ *
+ * @param anchor the cut where it lands
+ * @param way the checkpoints from where it starts to there
+ */
+record Route(Anchor anchor, CertifiedCheckpoint way, int changesBytes) {
+  static Route decode(Decoder in) {
+    return new Route(
+        Anchor.decode(in),
+        CertifiedCheckpoint.decode(in),
+        in.natUpTo(RecentChanges.MERGED_BYTES_MAX));
+  }
+
+  byte[] toBytes() {
+    return way.encode(anchor.encode(new Encoder())).nat(changesBytes).toArray();
+  }
+
+  long toHeight() {
+    return anchor.height();
+  }
+
+  CertifiedCheckpoint landing() {
+    return new CertifiedCheckpoint(List.of(way.chain().getLast()), way.votes());
+  }
+
+  /** Throws {@link MalformedException} unless this committee stands behind it all. */
+  void check(long afterHeight, Committee committee) {
+    Checkpoint first = way.checkpoint();
+    Checkpoint last = way.chain().getLast();
+    if (first.height() != afterHeight
+        || last.height() <= Math.max(afterHeight, committee.start().height())
+        || last.height() != anchor.height()
+        || !last.cutHash().equals(anchor.cut().hash())
+        || last.rules() != first.rules()
+        || !way.isValid(committee)) {
+      throw new MalformedException("the way is not certified within this epoch and these rules");
+    }
+  }
+}

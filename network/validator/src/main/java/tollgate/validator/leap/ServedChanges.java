@@ -1,0 +1,49 @@
+package tollgate.validator.leap;
+
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import tollgate.host.Loop;
+import tollgate.state.store.RecentChanges;
+
+/** Merged changes, kept while their slices are asked for. Any thread may use it. */
+final class ServedChanges {
+  private static final long BYTES_MAX = 48 << 20;
+  private static final long IDLE_MICROS_MAX = 3_000_000;
+
+  private record Heights(long after, long to) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Kept(byte[] bytes, long usedMicros) {}
+
+  private final Loop loop;
+
+  /** In the order of their last use. */
+  private final SequencedMap<Heights, Kept> kept = new LinkedHashMap<>();
+
+  ServedChanges(Loop loop) {
+    this.loop = loop;
+  }
+
+  Optional<byte[]> between(long afterHeight, long toHeight, RecentChanges recent) {
+    Heights heights = new Heights(afterHeight, toHeight);
+    Optional<byte[]> found = take(heights).or(() -> recent.merged(afterHeight, toHeight));
+    found.ifPresent(bytes -> keep(heights, bytes));
+    return found;
+  }
+
+  synchronized void dropIdle() {
+    kept.values().removeIf(it -> loop.nowMicros() - it.usedMicros > IDLE_MICROS_MAX);
+  }
+
+  private synchronized Optional<byte[]> take(Heights heights) {
+    return Optional.ofNullable(kept.remove(heights)).map(Kept::bytes);
+  }
+
+  private synchronized void keep(Heights heights, byte[] bytes) {
+    kept.put(heights, new Kept(bytes, loop.nowMicros()));
+    while (kept.values().stream().mapToLong(it -> it.bytes.length).sum() > BYTES_MAX) {
+      kept.pollFirstEntry();
+    }
+  }
+}

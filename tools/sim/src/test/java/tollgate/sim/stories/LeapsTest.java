@@ -1,0 +1,247 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.host.Loop.Worker;
+import tollgate.sim.faults.Lie;
+import tollgate.sim.world.Follower;
+import tollgate.sim.world.Speed;
+import tollgate.validator.Phase;
+import tollgate.validator.Settings;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+
+/** No validator trails for long, whoever lies to it. Times here are simulated. */
+final class LeapsTest {
+  /** Half of what {@link Rig#payFor} sends. */
+  private static final Speed SLOW = Speed.running(10);
+
+  /** About three seconds of cuts. */
+  private static final int NEAR_HEIGHTS = 60;
+
+  private Rig rig = Rig.worldwide(1, 4, Settings.STANDARD);
+
+  @Test
+  void aSlowValidatorStaysNearAndShutsItsDoorUntilItKeepsUp() {
+    rig.member(3).setSpeed(SLOW);
+    while (rig.count(3, Count.LEAPS) < 2) {
+      assertThat(lagOf(3)).isLessThan(NEAR_HEIGHTS);
+      rig.payFor(1);
+    }
+    for (int second = 0; second < 20; second++) {
+      rig.payFor(1);
+      assertThat(lagOf(3)).isLessThan(NEAR_HEIGHTS);
+      assertThat(rig.at(3).phase()).isEqualTo(Phase.CATCHING_UP);
+    }
+
+    rig.member(3).setSpeed(Speed.INSTANT);
+    rig.assertHasAllSaved(3);
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 21, 22})
+  void aSlowValidatorIsStillASpare(int seconds) {
+    rig.member(3).setSpeed(SLOW);
+    rig.payFor(seconds);
+    long height = rig.at(0).status().executedHeight();
+    rig.kill(2);
+
+    assertThat(rig.world.runUntil(() -> rig.at(0).status().height() > height, 4 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aBacklogThatIsSoonRunIsRun() {
+    rig.payFor(3);
+    rig.kill(3);
+    rig.payFor(2);
+    rig.start(3);
+
+    rig.assertHasAllSaved(3);
+    assertThat(rig.count(3, Count.LEAPS)).isZero();
+  }
+
+  @Test
+  void oneThatWasAwayLeapsAndMayLosePowerAtAnyTime() {
+    stayAway(40);
+    rig.await("it leaps", () -> rig.count(3, Count.LEAPS) > 0);
+    for (int i = 0; i < 6; i++) {
+      rig.payFor(1 + 3 * i);
+      rig.member(3).losePower();
+      rig.start(3);
+    }
+
+    assertIsBack();
+    assertThat(rig.member(3).countEver(Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  enum Falsehood {
+    CHANGED_CHANGES,
+    SHORT_CHANGES,
+    NO_CHANGES,
+    CHANGED_ROUTE,
+    ANOTHER_ROUTE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void falseChangesCostOnlyTime(Falsehood falsehood) {
+    for (int liar = 0; liar < 3; liar++) {
+      rig.lie(liar, telling(falsehood));
+    }
+    rig.member(3).setSpeed(SLOW);
+    rig.payFor(6);
+    long cuts = rig.count(3, Count.CUTS);
+    rig.payFor(10);
+    assertThat(rig.count(3, Count.LEAPS)).isZero();
+    assertThat(rig.count(3, Count.CUTS)).isGreaterThan(cuts);
+
+    rig.member(3).setSpeed(Speed.INSTANT);
+    assertIsBack();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneHonestPeerIsEnough(Falsehood falsehood) {
+    rig.lie(0, telling(falsehood));
+    rig.lie(1, telling(falsehood));
+    rig.member(3).setSpeed(SLOW);
+    rig.payFor(20);
+
+    assertThat(lagOf(3)).isLessThan(2 * NEAR_HEIGHTS);
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
+  void trueButTinyLeapsDoNotKeepOneFromASnapshot() {
+    for (int member = 0; member < 3; member++) {
+      rig.lie(member, said -> said instanceof Message.RouteReply ? null : said);
+    }
+    rig.member(3)
+        .corrupt(
+            (_, frame) ->
+                List.of(
+                    frame[0] == Message.RouteRequest.KIND
+                        ? new Message.RouteRequest(rig.at(3).executedHeight(), 0).toFrame()
+                        : frame));
+    rig.lie(0, said -> said);
+    stayAway(60);
+    rig.member(3).loop().setJobMicros(by -> by == Worker.EXECUTE ? SECOND / 2 : 1_000);
+    rig.payFor(25);
+
+    assertThat(rig.count(3, Count.LEAPS)).isPositive();
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 700, 1_100, 1_500})
+  void noLeapHidesADrift(int laterMs) {
+    rig.member(3).setSpeed(SLOW);
+    rig.payFor(8);
+    rig.world.runFor(laterMs * 1_000L);
+    rig.member(3).tamperUnready();
+    rig.payFor(8);
+
+    assertThat(rig.count(3, Count.DRIFTS)).isEqualTo(1);
+    assertThat(rig.count(3, Count.BAD_SERVERS)).isZero();
+  }
+
+  @Test
+  void aFollowerLeapsButAnAuditorRunsEveryCut() {
+    List<Follower> followers = new ArrayList<>();
+    for (boolean isAuditor : List.of(false, true)) {
+      int index = 4 + followers.size();
+      followers.add(
+          new Follower(rig.cluster, index, rig.cluster.members(), Settings.STANDARD, isAuditor));
+      rig.await("it is ready", followers.getLast()::isReady);
+      followers.getLast().loop().setJobMicros(by -> by == Worker.EXECUTE ? 100_000 : 1_000);
+    }
+    rig.payFor(20);
+
+    long height = rig.at(0).status().height();
+    assertThat(followers.getFirst().validator().executedHeight())
+        .isGreaterThan(height - NEAR_HEIGHTS);
+    assertThat(followers.getLast().countEver(Count.LEAPS)).isZero();
+    for (Follower follower : followers) {
+      follower.loop().setJobMicros(_ -> 1_000);
+      rig.await("it is ready", follower::isReady);
+      rig.assertHasAllSaved(follower);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSlowValidatorFollowsHandoversBesideALiar(long seed) {
+    EpochRig epochs = new EpochRig(seed, 7);
+    epochs.at(5).turn(Lie.BAD_SNAPSHOTS);
+    epochs.at(6).loop().setJobMicros(by -> by == Worker.EXECUTE ? 120_000 : 1_000);
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      epochs.world.runFor(6 * SECOND + seed * 400_000);
+      epochs.propose(0, epochs.change(List.of(0, 1, 2, 3, 4, 5, 6)));
+      int next = epoch;
+      epochs.await("it moves on", () -> epochs.at(6).epoch() == next);
+    }
+    assertThat(epochs.at(6).validator().metrics().of(Count.LEAPS)).isPositive();
+
+    epochs.at(6).loop().setJobMicros(_ -> 1_000);
+    epochs.audit();
+  }
+
+  private static UnaryOperator<Message> telling(Falsehood falsehood) {
+    Random random = new Random(1);
+    List<Bytes> routes = new ArrayList<>();
+    return said ->
+        switch (said) {
+          case Message.ChangesSlice it when falsehood == Falsehood.CHANGED_CHANGES ->
+              new Message.ChangesSlice(it.request(), flipped(it.bytes(), it.bytes().length() - 1));
+          case Message.ChangesSlice it when falsehood == Falsehood.SHORT_CHANGES ->
+              new Message.ChangesSlice(it.request(), Bytes.wrap(new byte[1]));
+          case Message.ChangesSlice _ when falsehood == Falsehood.NO_CHANGES -> null;
+          case Message.RouteReply it when falsehood == Falsehood.CHANGED_ROUTE ->
+              new Message.RouteReply(
+                  it.afterHeight(), flipped(it.route(), random.nextInt(it.route().length())));
+          case Message.RouteReply it when falsehood == Falsehood.ANOTHER_ROUTE -> {
+            routes.add(it.route());
+            yield routes.size() == 1
+                ? null
+                : new Message.RouteReply(it.afterHeight(), routes.getFirst());
+          }
+          default -> said;
+        };
+  }
+
+  private static Bytes flipped(Bytes bytes, int at) {
+    byte[] copy = Arrays.copyOf(bytes.array(), bytes.length());
+    copy[at] ^= 1;
+    return Bytes.wrap(copy);
+  }
+
+  private void stayAway(int seconds) {
+    rig.payFor(12);
+    rig.kill(3);
+    rig.payFor(seconds);
+    rig.start(3);
+  }
+
+  private void assertIsBack() {
+    rig.assertHasAllSaved(3);
+    assertThat(rig.member(3).countEver(Count.DRIFTS)).isZero();
+    rig.kill(2);
+    rig.deploy(3, rig.payment());
+  }
+
+  private long lagOf(int member) {
+    return rig.at(0).status().height() - rig.at(member).executedHeight();
+  }
+}
