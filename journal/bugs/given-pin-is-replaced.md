@@ -19,4 +19,4 @@
 
 **The find's script** can no longer run: its service ends early, and under rules 7 [keeps its label](early-end-frees-the-label.md) until its declared end, in 2096. With that end 30 s away, and a wait for it, the script gives its label to other code, and the client refuses.
 As it stands, it throws when `deploy other.rho` fails, before the client is tried. To pass it, that deployment must succeed, which is the theft of K1. So the script is wrong for rules 7.
-The test "neither calls nor reads go to a later holder of the name" is as strict. On a real network it gives the label to another deployment, opens the service by a name that was saved as JSON, and demands a refusal.
+The test "neither calls nor reads go to a later holder of the name" is as strict. Rules 8 never give a label again, so on a real network it joins an ended service's pin to a live label, opens the service by a name that was saved as JSON, and demands a refusal.

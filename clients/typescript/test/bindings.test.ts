@@ -183,7 +183,7 @@ test("a live service must have all that the bindings have, and may have more", a
 });
 
 test("neither calls nor reads go to a later holder of the name", async () => {
-  // Only its declared end frees a label. A busy machine may miss a short life.
+  // A busy machine may miss a short life.
   const signers = [SigningKey.development(77)] as const;
   const label = { publisher: Purse.of(signers[0]).address, label: "kinds" };
   const source = await readFile("clients/typescript/test/kinds.rho", "utf8");
@@ -195,10 +195,17 @@ test("neither calls nor reads go to a later holder of the name", async () => {
     await net.deploy(await net.build(`brief${lifeMs}`, file), { signers });
     brief = await net.client.service(kinds, label).catch(() => undefined);
   }
-  await until(
-    "the label is free",
-    async () => (await net.deploy(program, { signers })).status === "executed",
-  );
+  const gone = () =>
+    net.client.published(label).then(
+      () => false,
+      () => true,
+    );
+  await until("it has ended", gone);
+  assert.notEqual((await net.deploy(program, { signers })).status, "executed");
+  assert.equal((await brief.methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
+
+  // Only earlier rules give a label again. Such a handle then has a live label and an old pin.
+  Object.assign(brief.name, name);
   await assert.rejects(brief.cells(), /now names another service/);
   const saved = JSON.parse(JSON.stringify(brief.name)) as typeof brief.name;
   await assert.rejects(net.client.service(kinds, saved), /now names another service/);

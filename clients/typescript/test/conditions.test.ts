@@ -69,7 +69,8 @@ test("a file from before the checks is signed only once it is built again", () =
     "tools/cli/src/test/resources/customer-of-0.3.0.json",
     join(folder, "new.json"),
   ];
-  execFileSync(resolve("tollgate"), ["build", resolve(old), "--out", out], { cwd: folder });
+  const rebuild = (file: string) =>
+    execFileSync(resolve("tollgate"), ["build", resolve(file), "--out", out], { cwd: folder });
   const call = (file: string, allowFaults = false) =>
     Program.parse(readFileSync(file, "utf8")).call(
       { networkId: HASH, epoch: 0 },
@@ -80,5 +81,22 @@ test("a file from before the checks is signed only once it is built again", () =
       },
     );
   assert.throws(() => call(old), /built before 0.6.0/);
-  assert.equal(call(out).intent.program, call(old, true).intent.program);
+  rebuild(old);
+  assert.throws(() => call(out), /--import and --dir/);
+  assert.equal(call(out, true).intent.program, call(old, true).intent.program);
+
+  // The safety of this one does not depend on its import.
+  const sound = join(folder, "sound.json");
+  writeFileSync(
+    join(folder, "gong.rho"),
+    'new o in { publish o as "kiosk" | contract o() = { Nil } }',
+  );
+  built(
+    'import open = "kiosk" from "gong.rho"\nnew r in { open!() | r!() at 0 | for (<- r) { emit(1) } }',
+  );
+  const file = JSON.parse(readFileSync(join(folder, "it.json"), "utf8")) as object;
+  writeFileSync(sound, JSON.stringify({ ...file, conditions: undefined, times: undefined }));
+  assert.throws(() => call(sound), /built before 0.6.0/);
+  rebuild(sound);
+  assert.equal(call(out).intent.program, call(sound, true).intent.program);
 });
