@@ -55,6 +55,12 @@ final class Catalog {
         charter != null && charter.bindings().id().equals(key) ? charter.labelKey() : key);
   }
 
+  /** It loads no program either. */
+  List<Hash> footprintOf(Hash id) {
+    Decoded decoded = records.decoded(Family.CHARTER.key(id), Decoded.class, this::decode);
+    return decoded == null ? List.of() : decoded.charter().footprint();
+  }
+
   boolean has(Hash id) {
     return records.get(Family.CHARTER.key(id)) != null;
   }

@@ -153,6 +153,11 @@ public final class Services {
     return Optional.ofNullable(catalog.find(id)).filter(found -> found.id().equals(id));
   }
 
+  /** The ids of a service's imports, and of theirs. It is empty if there is no such service. */
+  public List<Hash> footprintOf(Hash id) {
+    return catalog.footprintOf(id);
+  }
+
   /** What it was deployed with, which no upgrade changes. */
   public VerifiedProgram firstProgram(Deployed service) {
     return programs.get(service.charter().program());

@@ -257,6 +257,7 @@ final class CutRun {
           .queue()
           .add(
               call,
+              Deadlines.reachedBy(call.intent(), books.services()),
               new FinalQueue.Arrival(origin.lane(), cut.height(), cut.timeMs(), notRun.size()),
               isBlocked);
       if (!isBlocked) {

@@ -14,6 +14,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
@@ -51,6 +52,7 @@ final class FinalQueue {
   /**
    * All that is in memory of one that waits. A payer has one place in each of a lane's rounds.
    *
+   * @param reached the services behind its imports, as they were when it came
    * @param holds the keys of its {@link Deadlines}. It loses them for good once it is blocked,
    *     since anyone can be that for nothing
    */
@@ -61,6 +63,7 @@ final class FinalQueue {
       Arrival arrival,
       long round,
       int bytes,
+      List<Hash> reached,
       List<Hash> holds) {}
 
   private record Sender(int lane, Hash payer) {}
@@ -122,13 +125,15 @@ final class FinalQueue {
   }
 
   /** It never joins the round that is being served, or newcomers could keep that from ending. */
-  void add(Call call, Arrival arrival, boolean isBlocked) {
+  void add(Call call, List<Hash> reached, Arrival arrival, boolean isBlocked) {
     NavigableSet<Place> lane = byLane.get(arrival.lane());
     NavigableSet<Place> own = bySender.get(new Sender(arrival.lane(), call.payer()));
     long after = own != null ? own.last().round() : lane != null ? lane.first().round() : 0;
     programs.keep(call.program(), arrival.lane());
     programs.addUser(call.program().hash());
-    write(placeOf(call.intent(), call.payer(), arrival, after + 1, !isBlocked), call.intent());
+    write(
+        placeOf(call.intent(), call.payer(), reached, arrival, after + 1, !isBlocked),
+        call.intent());
   }
 
   /** For one that had its turn and could not use it. */
@@ -140,6 +145,7 @@ final class FinalQueue {
         placeOf(
             call.intent(),
             call.payer(),
+            place.reached(),
             place.arrival(),
             round,
             !isBlocked && !place.holds().isEmpty()),
@@ -154,8 +160,8 @@ final class FinalQueue {
   }
 
   private static Place placeOf(
-      Intent intent, Hash payer, Arrival arrival, long round, boolean holds) {
-    int bytes = intent.toBytes().length() + OVERHEAD_BYTES;
+      Intent intent, Hash payer, List<Hash> reached, Arrival arrival, long round, boolean holds) {
+    int bytes = intent.toBytes().length() + OVERHEAD_BYTES + Hash.BYTES * reached.size();
     return new Place(
         intent.id(),
         payer,
@@ -163,13 +169,15 @@ final class FinalQueue {
         arrival,
         round,
         bytes,
-        holds ? Deadlines.heldBy(intent) : List.of());
+        reached,
+        holds ? Deadlines.heldBy(intent, reached) : List.of());
   }
 
   private void write(Place place, Intent intent) {
     Arrival arrival = place.arrival();
     Encoder out = new Encoder(place.bytes()).bytes(intent.toBytes().array());
     out.nat(arrival.lane()).nat(arrival.height()).nat(arrival.timeMs()).nat(arrival.number());
+    out.list(place.reached(), (id, next) -> next.hash(id));
     store.put(
         RecordKind.QUEUED,
         place.id(),
@@ -183,8 +191,9 @@ final class FinalQueue {
     Arrival arrival =
         new Arrival(
             in.natUpTo(Integer.MAX_VALUE), in.nat(), in.nat(), in.natUpTo(Integer.MAX_VALUE));
+    List<Hash> reached = in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash);
     programs.addUser(intent.program());
-    list(placeOf(intent, Parties.of(intent).payer(), arrival, in.nat(), in.bool()));
+    list(placeOf(intent, Parties.of(intent).payer(), reached, arrival, in.nat(), in.bool()));
   }
 
   private static Intent intentIn(Decoder in) {

@@ -151,6 +151,25 @@ class FinalQueueTest {
     assertThat(exchange.fate(second)).isEqualTo("FAULTED");
   }
 
+  @Test
+  void aTimerWaitsForAQueuedCallThatReachesItsServiceThroughAnother() {
+    ServiceStory.Published desk = desk();
+    ServiceStory.Published porter =
+        story.deploy(
+            "porter", "ends by 9000000 to owner { method enter() { desk.enter() } }", desk);
+    story.call(0, "desk.shutSoon()", desk);
+    Entry timely = story.block(1, "porter.enter()", porter);
+
+    queueBehindACrowd(timely);
+    exchange.nowMs += 20_000;
+    Entry late = story.block(2, "porter.enter()", porter);
+    exchange.cut(late);
+    exchange.settle();
+
+    assertThat(exchange.fate(timely)).isEqualTo("EXECUTED");
+    assertThat(exchange.fate(late)).isEqualTo("FAULTED");
+  }
+
   private ServiceStory.Published desk() {
     return story.deploy(
         "desk",

@@ -19,7 +19,8 @@ import java.util.Map;
  * missed nothing, and the queue after the cut is at most two pools. If not, it counted at most two
  * pools of blocks above h. A quorum had run h by then, so some honest voter of the cut had. That
  * one counted at most two pools in the queue at h or later. So the queue is at most four pools,
- * beside programs that came from the ledger's own table and not in blocks.
+ * beside what came from the ledger and not in blocks: programs from its table, and up to 16 ids for
+ * each call.
  */
 final class Allowance {
   /** For each unit of {@link Application#capacity}. */
