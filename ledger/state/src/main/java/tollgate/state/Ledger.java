@@ -74,6 +74,7 @@ public final class Ledger implements Contracts {
   }
 
   public static Ledger create(Genesis genesis, Rulebook rulebook, Storage storage) {
+    Invariant.check(rulebook.hasGenesis(), "a genesis is built under its own rules");
     Store store = new Store(storage);
     DevelopmentPurses development = genesis.development();
     if (development != null) {

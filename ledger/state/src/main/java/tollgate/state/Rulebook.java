@@ -12,9 +12,10 @@ import tollgate.machine.edition.Edition;
 /**
  * The rules that a validator can run for one network.
  *
- * @param versions consecutive, beginning with those of the genesis
+ * @param versions consecutive
+ * @param hasGenesis whether they begin with those of the genesis
  */
-public record Rulebook(List<Rules> versions) {
+public record Rulebook(List<Rules> versions, boolean hasGenesis) {
   /** For a network that is founded with this release. */
   public static final Rulebook CURRENT = from(Edition.NEWEST.version(), Tariff.DEVELOPMENT);
 
@@ -24,6 +25,10 @@ public record Rulebook(List<Rules> versions) {
       Invariant.check(
           versions.get(i).version() == versions.get(i - 1).version() + 1, "no rules are skipped");
     }
+  }
+
+  public Rulebook(List<Rules> versions) {
+    this(versions, true);
   }
 
   public static Rulebook of(Rules... versions) {
@@ -46,6 +51,16 @@ public record Rulebook(List<Rules> versions) {
   /** The book of a network that was founded with the rules before these. */
   public Rulebook after(Rules earlier) {
     return new Rulebook(Stream.concat(Stream.of(earlier), versions.stream()).toList());
+  }
+
+  /** The same without the rules before a version. */
+  public Rulebook since(int version) {
+    List<Rules> kept = versions.stream().filter(it -> it.version() >= version).toList();
+    return new Rulebook(kept, hasGenesis && kept.size() == versions.size());
+  }
+
+  public boolean hasRetired(int version) {
+    return version < first().version();
   }
 
   public Rules first() {

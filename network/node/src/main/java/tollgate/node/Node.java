@@ -47,7 +47,7 @@ import tollgate.validator.history.Retention;
 import tollgate.validator.snapshot.StateSizes;
 
 /** A running validator or follower, wired to its threads, disk, links and HTTP server. */
-final class Node {
+final class Node implements Running {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final long STOP_SECONDS_MAX = 5;
 
@@ -97,7 +97,7 @@ final class Node {
             .tariff()
             .orElseGet(
                 () -> Founding.usualTariff(genesis.reader().get(), Tariff.CAPACITY_BYTES_DEFAULT));
-    Rulebook rulebook = files.rulebook(tariff);
+    Rulebook rulebook = files.rulebook(tariff).since(BridgeChoice.OLDEST_RULES);
     files.checkIsPastOldRules(data);
     Committee committee = network.newCommittee();
     loop = new ThreadLoop(halt);
@@ -124,6 +124,9 @@ final class Node {
     api = listenForClients(files, wiring);
     // Nothing refuses the start from here on, and nothing above has changed a used folder.
     data.takeOver();
+    if (!rulebook.hasGenesis()) {
+      BridgeChoice.shutOut(config.data());
+    }
     RetentionMark.write(config);
     wiring.inspectDisk();
     loop.after(
@@ -235,13 +238,14 @@ final class Node {
     return api.phase();
   }
 
-  /** Any thread may ask. */
-  ValidatorStatus status() {
-    return api.status();
+  @Override
+  public Progress progress() {
+    ValidatorStatus status = api.status();
+    return new Progress(status.phase(), status.executedHeight());
   }
 
-  /** For the end of the process: stops serving, and lets the validator put its files in order. */
-  void stop() throws InterruptedException {
+  @Override
+  public void stop() throws InterruptedException {
     loop.eventLoop().submit(() -> timers.close()).await(STOP_SECONDS_MAX, TimeUnit.SECONDS);
     porter.close();
     api.close();

@@ -48,15 +48,24 @@ public final class NodeMain {
     Logs.install();
     NodeConfig config = NodeConfig.read(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
+    if (BridgeChoice.isNeeded(config)) {
+      Bridge bridge = new Bridge(configFile, config.data(), _ -> {});
+      stopAtExit(bridge);
+      bridge.cross();
+    }
     Node node = Node.start(config, interposer, Optional.empty(), NodeMain::halt);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+    stopAtExit(node);
     HeapSizer.start();
     WarmUp.start(node::phase);
     // The node's own threads would not keep the process alive.
     new CountDownLatch(1).await();
   }
 
-  private static void stop(Node node) {
+  private static void stopAtExit(Running node) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+  }
+
+  private static void stop(Running node) {
     try {
       node.stop();
       Logs.lastWords("INFO", "stopped");

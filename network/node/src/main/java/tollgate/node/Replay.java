@@ -2,6 +2,7 @@ package tollgate.node;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,7 @@ import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
-import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
-import tollgate.validator.ValidatorStatus;
 
 /** An auditor's run of every cut from the genesis: a follower that skips none, and then stops. */
 public final class Replay {
@@ -73,26 +72,37 @@ public final class Replay {
    * @throws SetupException if a result differs, or no source has the next cut
    */
   public static Checkpoint upTo(
-      long height, NodeConfig config, Duration patience, Consumer<String> progress)
+      long height, Path configFile, Duration patience, Consumer<String> progress)
       throws IOException, InterruptedException {
     Logs.install();
     CompletableFuture<Checkpoint> matched = new CompletableFuture<>();
-    Consumer<CertifiedCut> observer =
-        cut -> {
-          if (cut.record().height() >= height) {
-            matched.complete(cut.record().checkpoint());
+    Consumer<Checkpoint> observer =
+        checkpoint -> {
+          if (checkpoint.height() >= height) {
+            matched.complete(checkpoint);
           }
         };
-    Node node = Node.start(config, Interposer.NONE, Optional.of(observer), NodeMain::halt);
+    NodeConfig config = NodeConfig.read(configFile);
+    Running node =
+        BridgeChoice.isNeeded(config)
+            ? new Bridge(configFile, config.data(), observer)
+            : Node.start(
+                config,
+                Interposer.NONE,
+                Optional.of(cut -> observer.accept(cut.record().checkpoint())),
+                NodeMain::halt);
     HeapSizer.start();
     try {
       long reached = -1;
       long reachedNanos = System.nanoTime();
       long toldNanos = reachedNanos;
       for (; !matched.isDone(); Thread.sleep(POLL)) {
-        ValidatorStatus status = node.status();
+        Running.Progress status = node.progress();
 
         requireAgreement(status, config);
+        if (node instanceof Bridge bridge && status.executedHeight() < height) {
+          bridge.handOverIfCrossed();
+        }
         long now = System.nanoTime();
         if (status.executedHeight() != reached || status.phase() == Phase.STARTING) {
           reached = status.executedHeight();
@@ -116,7 +126,7 @@ public final class Replay {
     }
   }
 
-  private static void requireAgreement(ValidatorStatus status, NodeConfig config) {
+  private static void requireAgreement(Running.Progress status, NodeConfig config) {
     if (status.phase() == Phase.DRIFTED || status.phase() == Phase.FORKED) {
       throw new SetupException(
           Json.word(status.phase()),

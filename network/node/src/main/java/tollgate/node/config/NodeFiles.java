@@ -45,16 +45,22 @@ public record NodeFiles(
   /** For several validators, which need not each parse the one network file. */
   public static NodeFiles read(NodeConfig config, NetworkFile file) throws IOException {
     ValidatorKey key = ValidatorKeyFile.read(config.key());
-    PublicKey identity = key.identity();
-    // One that would run every cut must begin with the first committee.
-    boolean startsAtGenesis =
-        config.follow().filter(it -> it.everyCut() || config.retention().isArchive()).isPresent()
-            && Tenure.of(identity, file).isEmpty();
     NetworkFile network = EnteredEpoch.of(config.data(), file);
-    if (startsAtGenesis && DataFolder.isUnused(config.data())) {
+    // One that would run every cut must begin with the first committee.
+    if (startsAtGenesis(config, file, key) && DataFolder.isUnused(config.data())) {
       network = network.atFounding();
     }
     return of(config, file, network, key);
+  }
+
+  /** Whether it would run every cut, if its data folder were new. */
+  public boolean startsAtGenesis() {
+    return startsAtGenesis(config, file, key);
+  }
+
+  private static boolean startsAtGenesis(NodeConfig config, NetworkFile file, ValidatorKey key) {
+    return config.follow().filter(it -> it.everyCut() || config.retention().isArchive()).isPresent()
+        && Tenure.of(key.identity(), file).isEmpty();
   }
 
   /** The same node after these handovers, by a network file that may have been read again. */

@@ -259,7 +259,7 @@ public final class Recovery {
       return;
     }
     patient.restartAt(Anchor.genesis(peers.committee()));
-    if (!peers.committee().isFounding()) {
+    if (!peers.committee().isFounding() || !snapshots.saved().canBuildGenesis()) {
       want();
     } else if (mayWaitForPeers && !prefersReplay) {
       state = State.UNDECIDED;

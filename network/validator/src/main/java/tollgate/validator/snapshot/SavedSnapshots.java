@@ -15,6 +15,7 @@ import tollgate.crypto.Committee;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
 import tollgate.state.Restorer;
@@ -54,6 +55,22 @@ public final class SavedSnapshots {
     return Stream.of(false, true).anyMatch(kind -> !Snapshot.names(kind).sealed(disk).isEmpty());
   }
 
+  /** The rules of the newest one that can be read, or 0. It changes nothing. */
+  public static int newestRulesOn(Disk disk) {
+    NavigableMap<Long, Boolean> kinds = new TreeMap<>();
+    for (boolean isOffered : List.of(false, true)) {
+      Snapshot.names(isOffered).sealed(disk).forEach(height -> kinds.put(height, isOffered));
+    }
+    for (var each : kinds.reversed().entrySet()) {
+      try {
+        return Snapshot.read(disk, each.getKey(), each.getValue()).certified().checkpoint().rules();
+      } catch (MalformedException _) {
+        // A start would pass over it too.
+      }
+    }
+    return 0;
+  }
+
   /** Finds what the disk has, and clears away what a crash left half written. */
   void open(Committee committee, Runnable done) {
     log.open();
@@ -87,8 +104,17 @@ public final class SavedSnapshots {
   /** Not this epoch's last: it is kept for the next, and ours gets there by running its cut. */
   Optional<Snapshot> newestToOpen(Committee committee) {
     return byHeight.descendingMap().values().stream()
+        .filter(it -> canOpen(it.certified()))
         .filter(it -> Head.isAnchored(it.anchor(), it.certified(), committee))
         .findFirst();
+  }
+
+  boolean canOpen(CertifiedCheckpoint state) {
+    return !rulebook.hasRetired(state.checkpoint().rules());
+  }
+
+  boolean canBuildGenesis() {
+    return rulebook.hasGenesis();
   }
 
   Optional<Snapshot> newestBelow(long height) {

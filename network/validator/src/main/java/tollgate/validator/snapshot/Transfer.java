@@ -203,7 +203,8 @@ final class Transfer {
           if (head.height() != height) {
             throw new MalformedException("the snapshot is of another height");
           }
-          if (head.mayBePastHandover(peers.committee())) {
+          if (head.mayBePastHandover(peers.committee())
+              || !snapshots.saved().canOpen(head.certified())) {
             return () -> onUnusableHead(request.server());
           }
           head.checkCertified(peers.committee());

@@ -75,7 +75,7 @@ final class ReplayCommand implements Action {
     Checkpoint reached =
         Replay.upTo(
             height,
-            NodeConfig.read(Followers.prepare(dir, config)),
+            Followers.prepare(dir, config),
             Duration.ofSeconds(timeoutSeconds),
             console::progress);
     console.result(
