@@ -1,5 +1,6 @@
 package tollgate.launch;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -33,6 +34,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   /** The variable in which the launcher names the cache that training made, if there is one. */
   public static final String CACHE_VARIABLE = "TOLLGATE_NODE_CACHE";
 
+  private static final Duration RESTART_TIME_MAX = Duration.ofSeconds(2);
   private static final Duration STOP_TIME_MAX = Duration.ofSeconds(15);
 
   /** The usual name of a validator's own folder. */
@@ -109,7 +111,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   Optional<ProcessHandle> startedHere() {
     try {
       long pid = Long.parseLong(Files.readString(pidFile()).strip());
-      byte[] command = Files.readAllBytes(Path.of("/proc", "" + pid, "cmdline"));
+      byte[] command = commandOf(pid);
       String ending = "Main\0" + configFile() + "\0";
       return new String(command, StandardCharsets.UTF_8).endsWith(ending)
           ? ProcessHandle.of(pid)
@@ -117,6 +119,23 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
     } catch (IOException | NumberFormatException e) {
       return Optional.empty();
     }
+  }
+
+  /** One that leaves the bridge starts again in place, and has no command line for a moment. */
+  private static byte[] commandOf(long pid) throws IOException {
+    Path process = Path.of("/proc", "" + pid);
+    long deadline = System.nanoTime() + RESTART_TIME_MAX.toNanos();
+    byte[] command = Files.readAllBytes(process.resolve("cmdline"));
+    while (command.length == 0 && !hasEnded(process) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(1_000_000);
+      command = Files.readAllBytes(process.resolve("cmdline"));
+    }
+    return command;
+  }
+
+  private static boolean hasEnded(Path process) throws IOException {
+    String status = Files.readString(process.resolve("status"));
+    return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
   }
 
   public boolean isRunning() {
@@ -185,9 +204,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   private boolean isDying() {
     try {
       Path process = Path.of("/proc", Files.readString(pidFile()).strip());
-      String status = Files.readString(process.resolve("status"));
-      return Files.readAllBytes(process.resolve("cmdline")).length == 0
-          && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+      return Files.readAllBytes(process.resolve("cmdline")).length == 0 && !hasEnded(process);
     } catch (IOException gone) {
       return false;
     }
