@@ -147,7 +147,7 @@ final class Epoch implements Feeder.Origin {
     Host voting =
         new Host(orderingLoop, host.network(), EpochDisk.of(host.disk(), committee), host.random());
     Tuning tuning = settings.tuningIn(committee);
-    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
+    var policy = Switcher.Policy.of(settings.rulebook(), settings.switchWaitMs());
     return new Role.Voter(
         new Consensus(voting, committee.alone(), signer, tuning, lasting.application()),
         new Switcher(host, committee, signer, policy));

@@ -1,5 +1,7 @@
 package tollgate.validator.rules;
 
+import tollgate.validator.history.Backfill;
+import tollgate.state.Rulebook;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -35,8 +37,16 @@ public final class Switcher {
    *
    * @param supported the newest version of the rules that we have
    * @param waitMs how long we wait for those that have not announced
+   * @param heightsMin how many cuts we run under some rules before we announce the next
    */
-  public record Policy(int supported, long waitMs) {}
+  public record Policy(int supported, long waitMs, int heightsMin) {
+    public static Policy of(Rulebook rulebook, long waitMs) {
+      // The bridge saves only a certified state, and history keeps few certificates. If the rules
+      // that it shares with us had none, no replay from the genesis could get past them.
+      int heightsMin = rulebook.hasGenesis() ? 0 : 3 * Backfill.HEIGHTS_PER_CERTIFICATE;
+      return new Policy(rulebook.newestVersion(), waitMs, heightsMin);
+    }
+  }
 
   private final Host host;
   private final Loop loop;
@@ -50,6 +60,7 @@ public final class Switcher {
   private long nowMs;
   private List<PublicKey> awaited = List.of();
   private long firstAnnouncedMs = NEVER;
+  private long announceHeight;
   private long announceMicros = NEVER;
   private long proposeMicros = NEVER;
   private long restMicros = Long.MIN_VALUE;
@@ -88,16 +99,17 @@ public final class Switcher {
   }
 
   /**
-   * Moves on, given the rules and the time of the last cut that ran.
+   * Moves on, given the rules, the height and the time of the last cut that ran.
    *
    * @return whether {@link #nextPayload} has one
    */
-  public boolean tick(int rules, long cutTimeMs) {
+  public boolean tick(int rules, long height, long cutTimeMs) {
     nowMs = Math.max(loop.wallMicros() / 1000, cutTimeMs);
     if (rules != inForce) {
       takeUp(rules);
+      announceHeight = policy.heightsMin() == 0 ? 0 : height + policy.heightsMin();
     }
-    if (loop.nowMicros() >= announceMicros) {
+    if (loop.nowMicros() >= announceMicros && height >= announceHeight) {
       announce();
     }
     noteWhoIsAwaited();
