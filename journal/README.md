@@ -44,6 +44,7 @@
 - [Days for co-signers](long-windows.md)
 - [The store on disk](state-on-disk.md)
 - [Rules that switch on by themselves](switching-rules.md)
+- [The bridge: release 0.7.0 opens what is older](the-bridge.md)
 - [Rules 5: gates in one machine](rules-5.md)
 - [A checksummed form for addresses](addresses.md)
 - [Reading a contract's terms](contract-terms.md)

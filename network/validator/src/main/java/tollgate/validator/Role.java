@@ -45,7 +45,8 @@ sealed interface Role permits Role.Voter, Role.Follower {
     @Override
     public void tick(Executor executor, int rulesToRecover) {
       switcher.hurryTo(rulesToRecover);
-      if (switcher.tick(executor.executedRules(), executor.executedHeight(), executor.executedTimeMs())) {
+      if (switcher.tick(
+          executor.executedRules(), executor.executedHeight(), executor.executedTimeMs())) {
         ordering.offer();
       }
     }

@@ -1,7 +1,5 @@
 package tollgate.validator.rules;
 
-import tollgate.validator.history.Backfill;
-import tollgate.state.Rulebook;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
@@ -17,6 +15,8 @@ import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.state.Rulebook;
+import tollgate.validator.history.Backfill;
 
 /** Announces the next rules if we have them, and proposes the switch once enough others do. */
 public final class Switcher {
