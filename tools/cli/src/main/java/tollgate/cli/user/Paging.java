@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import tollgate.cli.Failure;
@@ -34,17 +33,18 @@ record Paging(String option, Optional<PageCursor> cursor, long minHeight) {
     if (cursor.get().height().orElse(minHeight) < minHeight) {
       throw Failure.usage("the height in " + option + " is below --min-height");
     }
-    return read.apply(cursor.get().pages(client, minHeight)).exceptionally(this::explained);
+    return read.apply(cursor.get().pages(client, minHeight))
+        .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(explained(thrown)));
   }
 
-  private <T> T explained(Throwable thrown) {
+  private Throwable explained(Throwable thrown) {
     Problem problem = ApiException.problemOf(thrown);
     if (!problem.reason().equals(Problem.HEIGHT_GONE)) {
-      throw thrown instanceof CompletionException it ? it : new CompletionException(thrown);
+      return thrown;
     }
     String remedy =
         "the validators do not hold the height of the earlier pages. Start again without %1$s. To go on at the newest height, where pages may not add up, give %1$s %2$s"
             .formatted(option, place().orElseThrow());
-    throw new ApiException(new Problem(problem.code(), problem.reason(), remedy));
+    return new ApiException(new Problem(problem.code(), problem.reason(), remedy));
   }
 }
