@@ -58,6 +58,7 @@
 - [Consensus: pipelined Simplex with long terms](consensus.md)
 - [The wait: what is left above the wire](the-wait.md)
 - [Blocks that travel with their cut](blocks-with-the-cut.md)
+- [Crews: no single member on a block's way](crews.md)
 - [Liars, clocks and forks](liars-clocks-forks.md)
 - [Changing the committee, and the way back from disaster](changing-the-committee.md)
 - [Links between validators](links.md)

@@ -99,7 +99,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A service that 0.6.0 built passed, though its source is refused](built-service-is-not-audited.md) | none | [`AuditTest.aBuiltServiceIsRefusedAsItsSourceIs`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
-| [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
+| [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`OffersTest.aProgramThatPaysMakesNoOfferOutsideTry`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
@@ -586,6 +586,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [`sign` says that a file posts the agreed upgrade, and it posts other code](sign-names-other-code-than-it-posts.md) | `commands/sign-names-other-code-than-it-posts` | [`DeceptionTest.signNamesTheCodeThatTheUpgradeIsGiven`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`DeceptionTest.noByteOfADeploymentChangesUnseen`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`sign` says `expired` of a payment that ran](sign-says-expired-of-paid.md) | `clients6/sign-says-expired-of-paid` | [`OfflineCommandsTest.whatHasExpiredIsShownButNotSigned`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
+| [A third who pass on no blocks stop a loaded network](silent-forwarders-stop-the-network.md) | none | [`CrewsTest.aThirdThatPassNothingOnDelayFewBlocks`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
 | [A wiped validator pays a round trip for each 440 KiB of old receipts](slow-backfill.md) | N26 | [`BackfillTest.aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [While a slow clock's vote was needed, time that a restart had lost was not made up](slow-clock-after-a-stop.md) | N42, `core/slow-clock-loses-time-in-a-stall` | [`SlowClockTest.norDoesOneWhoseLinksStall`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.onSlowLinksOnlyAClockThatIsSlowIsNamed`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |

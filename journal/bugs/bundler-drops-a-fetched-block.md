@@ -3,7 +3,7 @@
 - Ids: none
 - Status: fixed
 - Found by: a model developer, in the simulator
-- Test: [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java)
+- Test: [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java)
 
 **How it showed.** `LyingLeaderTest.aLeaderThatKeepsBlocksFromItsVotersIsSoonReplaced` failed after an unrelated change. The test replays exactly, but any change of timing draws its run afresh, and 2 of 8 seeds had a wait of 1.67 s where it allows 1.6.
 

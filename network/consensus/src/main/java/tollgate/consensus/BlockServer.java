@@ -103,7 +103,7 @@ final class BlockServer {
   }
 
   private void reply(int peer, Message message) {
-    if (message instanceof Blocks(_, List<Block> sent)) {
+    if (message instanceof Blocks(_, _, List<Block> sent)) {
       Map<Block.Id, Long> served = servedTo(peer);
       sent.stream()
           .map(Block::id)

@@ -13,9 +13,14 @@ final class Groups {
 
   private final List<BitSet> groups = new ArrayList<>();
   private final int[] groupOf;
+  private final int[] regionOf;
+  private final int[] rankOf;
+  private int regions;
 
   Groups(Committee committee) {
     groupOf = new int[committee.size()];
+    regionOf = groupOf.clone();
+    rankOf = groupOf.clone();
     for (List<Integer> region : byRegion(committee)) {
       int first = groups.size();
       int parts = Math.ceilDiv(region.size(), SIZE_MAX);
@@ -25,7 +30,10 @@ final class Groups {
       for (int i = 0; i < region.size(); i++) {
         groupOf[region.get(i)] = first + i % parts;
         groups.get(first + i % parts).set(region.get(i));
+        regionOf[region.get(i)] = regions;
+        rankOf[region.get(i)] = i;
       }
+      regions++;
     }
   }
 
@@ -44,6 +52,19 @@ final class Groups {
 
   int of(int member) {
     return groupOf[member];
+  }
+
+  int regions() {
+    return regions;
+  }
+
+  int regionOf(int member) {
+    return regionOf[member];
+  }
+
+  /** A member's number within its region. */
+  int rankOf(int member) {
+    return rankOf[member];
   }
 
   /** A group's members. No one changes the set. */

@@ -22,7 +22,7 @@ final class Lanes {
   private final Rosters rosters;
   private final Bypass bypass;
   private final Gaps gaps;
-  private final Bundler bundler;
+  private final Routes routes;
   private final OwnLane ownLane;
   private final Unrun unrun;
   private final Picker picker;
@@ -40,8 +40,8 @@ final class Lanes {
     rosters = new Rosters(context.groups(), order.chain().tip().cut());
     bypass = new Bypass(context);
     gaps = new Gaps(context, order.chain(), order.blocks(), delivery, bypass);
-    bundler = new Bundler(context, this::roster, order.certificates()::currentView, bypass);
-    ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
+    routes = new Routes(context, this::roster, order.certificates()::currentView, bypass);
+    ownLane = new OwnLane(context, application, order.chain(), order.blocks(), routes);
     unrun = new Unrun(context, application, order);
     picker = new Picker(context, application, order, delivery, unrun);
     fitness = new Fitness(context, order, application);
@@ -129,7 +129,7 @@ final class Lanes {
     } else {
       List<Block> news = take(sender, message.blocks());
       news.addAll(order.blocks().markShared(message.blocks()));
-      bundler.passOn(message.hop(), news);
+      routes.passOn(sender, message, news);
       if (message.hop() == Message.Hop.LAST) {
         // Perhaps only we have fetched it, so it is still to be passed on if its cut fails.
         news.stream().filter(it -> gaps.wants(it.id())).forEach(order.blocks()::markUnshared);
@@ -167,7 +167,6 @@ final class Lanes {
 
   void onProposal(Cut cut) {
     rosters.onCut(cut);
-    bundler.onProposal();
     ownLane.onProposal(cut);
   }
 

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public sealed interface Message {
   int TAG_END = 0x40;
 
   /** The last tag that this release reads. Frames with later ones are passed over. */
-  int LAST_TAG = 20;
+  int LAST_TAG = 21;
 
   int ITEMS_MAX = 8192;
 
@@ -30,15 +31,36 @@ public sealed interface Message {
   enum Hop {
     /** Nothing. */
     LAST,
-    /** Add them to its group's next bundle. */
-    TO_BUNDLER,
-    /** Pass them on to its group. */
+    /** Send them to everyone, as if they were its own. */
+    TO_SPONSOR,
+    /** Pass them on to its group, with no one to stand in for it. */
     TO_FORWARDER,
     /** Send them with the cut that names them, since no one else has them. */
-    TO_LEADER
+    TO_LEADER,
+    /** Pass them on to its group, unless an earlier member of their {@link Crews crew} does. */
+    TO_CREW
   }
 
-  record Blocks(Hop hop, List<Block> blocks) implements Message {}
+  /**
+   * Blocks, and what to do with them.
+   *
+   * @param place the receiver's in their crew, or 0
+   */
+  record Blocks(Hop hop, int place, List<Block> blocks) implements Message {
+    /** Release 0.7.0 knows no such hop, so it has a kind of frame of its own. */
+    static final int TO_CREW_TAG = 21;
+
+    private static final Hop[] OTHER_HOPS = Arrays.copyOf(Hop.values(), Hop.TO_CREW.ordinal());
+
+    public Blocks(Hop hop, List<Block> blocks) {
+      this(hop, 0, blocks);
+    }
+
+    private Encoder encode(Encoder out) {
+      return (hop == Hop.TO_CREW ? out.u8(TO_CREW_TAG).nat(place) : out.u8(1).tag(hop))
+          .list(blocks, Block::encode);
+    }
+  }
 
   /**
    * A cut, signed by its view's leader.
@@ -222,7 +244,7 @@ public sealed interface Message {
 
   private Encoder encode(Encoder out) {
     return switch (this) {
-      case Blocks m -> out.u8(1).tag(m.hop).list(m.blocks, Block::encode);
+      case Blocks m -> m.encode(out);
       case Proposal m -> m.encode(out);
       case Vote m -> m.votes.encode(out.u8(3));
       case Appeal m ->
@@ -254,7 +276,7 @@ public sealed interface Message {
   private static Message decode(Decoder in) {
     int tag = in.u8();
     return switch (tag) {
-      case 1 -> new Blocks(in.tag(Hop.values()), in.list(ITEMS_MAX, Block::decode));
+      case 1 -> new Blocks(in.tag(Blocks.OTHER_HOPS), in.list(ITEMS_MAX, Block::decode));
       case 2 -> Proposal.decode(in, null);
       case 3 -> new Vote(Votes.decode(in));
       case 4 ->
@@ -287,6 +309,9 @@ public sealed interface Message {
       case 18 -> new Lag(in.nat());
       case 19 -> new Unwilling();
       case FromCopy.TAG -> new FromCopy(Answer.decode(in));
+      case Blocks.TO_CREW_TAG ->
+          new Blocks(
+              Hop.TO_CREW, in.natUpTo(Crews.SIZE_MAX - 1), in.list(ITEMS_MAX, Block::decode));
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While cuts are small, a small block goes to the leader alone, and reaches the others with the
  * cut. That is the shortest way, and costs them no frame. Any other goes to everyone through the
- * {@link Bundler}, and so does one that no leader has taken in time, or whose leader has failed.
+ * {@link Routes}, and so does one that no leader has taken in time, or whose leader has failed.
  */
 final class OwnLane {
   private static final long RESEND_MICROS = 600_000;
@@ -38,9 +38,7 @@ final class OwnLane {
 
   private static final double NEARLY_IDLE_SHARE = 0.1;
 
-  /**
-   * Every lane writes to a successor at once, so a fuller one leaves its blocks to the bundlers.
-   */
+  /** Every lane writes to a successor at once, so a fuller one leaves its blocks to the crews. */
   private static final int SUCCESSOR_BYTES_MAX = 32 << 10;
 
   /** We insist on only this part of an even share, since a leader counts from later than we do. */
@@ -95,7 +93,7 @@ final class OwnLane {
   private final Application application;
   private final Chain chain;
   private final BlockStore blocks;
-  private final Bundler bundler;
+  private final Routes routes;
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
   private final Deque<Pending> passedOver = new ArrayDeque<>();
   private int[] leaders = {};
@@ -110,13 +108,12 @@ final class OwnLane {
   private long windowStartMicros;
   private long windowStartArrivals;
 
-  OwnLane(
-      Context context, Application application, Chain chain, BlockStore blocks, Bundler bundler) {
+  OwnLane(Context context, Application application, Chain chain, BlockStore blocks, Routes routes) {
     this.context = context;
     this.application = application;
     this.chain = chain;
     this.blocks = blocks;
-    this.bundler = bundler;
+    this.routes = routes;
     windowStartMicros = context.nowMicros();
   }
 
@@ -133,8 +130,8 @@ final class OwnLane {
   }
 
   /**
-   * With no bundler a lane's blocks cost what bundles do, and keep their pace. A core that is
-   * nearly idle can afford more of them.
+   * With no crews a lane's blocks cost what bundles do, and keep their pace. A core that is nearly
+   * idle can afford more of them.
    */
   private long gapMicros() {
     double share =
@@ -142,7 +139,7 @@ final class OwnLane {
             * AMPLE_BYTES
             / Math.max(AMPLE_BYTES, madeBytes);
     long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
-    return bundler.isDirect() ? Math.max(paceMicros, (long) (share * bundleMicros)) : paceMicros;
+    return routes.isDirect() ? Math.max(paceMicros, (long) (share * bundleMicros)) : paceMicros;
   }
 
   /** How long our oldest block has waited to be final. */
@@ -157,7 +154,7 @@ final class OwnLane {
 
   /** Whether a late block has gone straight to the leader, and still waits. */
   boolean isPressing() {
-    return undecided().stream().anyMatch(ours -> ours.pressedLeader == bundler.leader());
+    return undecided().stream().anyMatch(ours -> ours.pressedLeader == routes.leader());
   }
 
   /**
@@ -167,7 +164,7 @@ final class OwnLane {
    * @param mayLackRoom whether only those count that our share had covered by then
    */
   boolean isLeftOut(long chanceMicros, boolean mayLackRoom) {
-    int leader = bundler.leader();
+    int leader = routes.leader();
     return Stream.concat(undecided().stream(), passedOver.stream())
             .anyMatch(ours -> ours.wait.spurningLeader == leader)
         || undecided().stream()
@@ -210,7 +207,7 @@ final class OwnLane {
 
   /**
    * Says who is likely to follow a leader that is failing, if one is. It gets our blocks directly,
-   * in time for its first cut, since bundlers may have failed too.
+   * in time for its first cut, since crews may have failed too.
    */
   void onSuccessor(OptionalInt likely) {
     if (!likely.equals(successor)) {
@@ -277,15 +274,15 @@ final class OwnLane {
     context.counters().count("blocks_resent");
     List<Block> shared = pendingBlocks(/* isShared= */ true);
     if (!shared.isEmpty()) {
-      bundler.publishAgain(shared);
+      routes.publishAgain(shared);
     }
     if (shared.size() < undecided().size()) {
-      bundler.onLost();
+      routes.onLost();
     }
     shareTheRest();
     for (Pending ours : undecided()) {
       blocks.add(ours.block);
-      ours.onPressed(bundler.leader(), context.nowMicros());
+      ours.onPressed(routes.leader(), context.nowMicros());
       ours.sentMicros = context.nowMicros() + pendingBytes * RESEND_MICROS_PER_BYTE;
     }
   }
@@ -293,7 +290,7 @@ final class OwnLane {
   private void shareTheRest() {
     List<Block> unshared = pendingBlocks(/* isShared= */ false);
     if (!unshared.isEmpty()) {
-      bundler.publish(unshared);
+      routes.publish(unshared);
       pending.values().forEach(ours -> ours.isShared = true);
     }
   }
@@ -308,7 +305,7 @@ final class OwnLane {
   private boolean mayGoWithCut(Block block) {
     return context.tuning().bundleMicros() > 0
         && context.pace().isLight()
-        && Bundler.isSmall(List.of(block))
+        && Routes.isSmall(block)
         && Arrays.stream(leaders).anyMatch(context.peers()::isLinked);
   }
 
@@ -354,17 +351,17 @@ final class OwnLane {
     blocks.add(block);
     if (mayGoWithCut(block)) {
       blocks.markUnshared(block);
-      bundler.sendToLeaders(leaders, block);
+      routes.sendToLeaders(leaders, block);
     } else {
       ours.isShared = true;
       sendToSuccessor(List.of(block));
       if (earlier != null) {
-        bundler.handToLeader(block);
+        routes.handToLeader(block);
       }
-      bundler.publish(List.of(block));
+      routes.publish(List.of(block));
     }
     if (earlier != null) {
-      ours.onPressed(bundler.leader(), madeMicros);
+      ours.onPressed(routes.leader(), madeMicros);
     }
     offer();
   }

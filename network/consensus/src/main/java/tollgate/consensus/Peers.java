@@ -159,6 +159,14 @@ final class Peers {
     send(place == 0 ? nearby : nearbyReversed, message);
   }
 
+  /** Begins with one member, if it is of our group. */
+  void sendToGroupFrom(int first, Message message) {
+    int start = Math.max(0, Arrays.binarySearch(nearby, first));
+    send(
+        IntStream.range(start, start + nearby.length).map(i -> nearby[i % nearby.length]).toArray(),
+        message);
+  }
+
   /** One that we ignore counts as unlinked, so that nothing is left to it or awaited from it. */
   boolean isLinked(int peer) {
     return peer == self || (host.network().isLinked(peer) && !isBlamed(peer));

@@ -15,8 +15,7 @@ final class Roster {
     NOTARIZE,
     FINALIZE,
     CHECKPOINT,
-    PROPOSAL,
-    BUNDLE;
+    PROPOSAL;
 
     static Duty toRelay(Ballot.Kind kind) {
       return switch (kind) {
@@ -28,13 +27,12 @@ final class Roster {
     }
   }
 
-  /** A bundler serves for a few views, since each change of bundler costs an extra bundle. */
-  private static final int BUNDLER_VIEWS = 4;
-
   private final long view;
+  private final long cutBytes;
   private final int[][] candidates;
 
-  Roster(long view, BitSet allPresent, Groups groups) {
+  Roster(long view, long cutBytes, BitSet allPresent, Groups groups) {
+    this.cutBytes = cutBytes;
     this.view = view;
     candidates = new int[groups.count()][];
     for (int group = 0; group < groups.count(); group++) {
@@ -45,6 +43,11 @@ final class Roster {
 
   long view() {
     return view;
+  }
+
+  /** The size of its cut, which shows the load. */
+  long cutBytes() {
+    return cutBytes;
   }
 
   /** The members of a group who are believed to be up. No one changes the array. */
@@ -58,8 +61,7 @@ final class Roster {
     if (among.length <= 2) {
       return among;
     }
-    long turn = duty == Duty.BUNDLE ? view / BUNDLER_VIEWS : view;
-    long draw = new SplittableRandom(turn * 8 + duty.ordinal()).nextLong() >>> 1;
+    long draw = new SplittableRandom(view * 8 + duty.ordinal()).nextLong() >>> 1;
     int first = (int) (draw % among.length);
     int step = 1 + (int) ((draw >>> 32) % (among.length - 1));
     return new int[] {among[first], among[(first + step) % among.length]};

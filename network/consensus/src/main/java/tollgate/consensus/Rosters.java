@@ -23,14 +23,14 @@ final class Rosters {
   Roster onCut(Cut cut) {
     Roster roster =
         byView.computeIfAbsent(
-            cut.view(), view -> new Roster(view, cut.content().present(), groups));
+            cut.view(), view -> new Roster(view, cut.sizeBytes(), cut.content().present(), groups));
     trim(byView);
     return roster;
   }
 
   /** Until the next term has a cut, blocks go through those who voted to skip the last. */
   void onSkip(long nextView, BitSet voters) {
-    afterSkip = new Roster(nextView, voters, groups);
+    afterSkip = new Roster(nextView, Cut.FULL_BYTES, voters, groups);
   }
 
   void onFinal(Cut cut) {

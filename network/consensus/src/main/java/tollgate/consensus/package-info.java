@@ -86,8 +86,8 @@
  *
  * <h2>Speed only</h2>
  *
- * Regions, relays ({@link tollgate.consensus.Relay}), bundles ({@link tollgate.consensus.Bundler})
- * and attendance decide how fast things arrive. When they fail, votes go to a term's {@link
+ * Regions, relays ({@link tollgate.consensus.Relay}), crews ({@link tollgate.consensus.Crews}) and
+ * attendance decide how fast things arrive. When they fail, votes go to a term's {@link
  * tollgate.consensus.Aggregators}, and at last votes and cuts go to everyone. The {@link
  * tollgate.consensus.Pacemaker} says when to skip, and {@link tollgate.consensus.Placement} when to
  * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term, after an {@link

@@ -45,6 +45,10 @@ final class Cluster {
 
   private static final int BATCH_BYTES = 32 << 10;
 
+  interface Loss {
+    boolean takes(int from, int to, Message message);
+  }
+
   record Wait(int member, long sentMicros, long micros) {}
 
   private record Slot(int voter, Ballot.Kind kind, long number) {}
@@ -55,6 +59,7 @@ final class Cluster {
   final List<Wait> waits = new ArrayList<>();
   BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   @Nullable BiPredicate<Integer, Message> isDropped;
+  @Nullable Loss loss;
   Predicate<Member> isDoor = _ -> true;
   BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
 
@@ -201,6 +206,7 @@ final class Cluster {
     costs.charge(Costs.SEND_MICROS + Costs.BYTE_MICROS * frame.length);
     return isCut.test(from, to)
             || (isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
+            || (loss != null && loss.takes(from, to, Message.fromFrame(frame)))
         ? FakeLinks.LinkConditions.LOST
         : get(from).core.taskMicros()
             + get(from).queueMicros(frame)

@@ -27,7 +27,7 @@ final class ElectionTest {
     assertThat(outage.watch(4).firstMicros()).isLessThan(3 * SECOND / 2);
   }
 
-  /** A third of the bundlers and forwarders are silent too, and every other vote is needed. */
+  /** A third of the relays and forwarders are silent too, and every other vote is needed. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void aStandInsFirstCutTakesWhatHasWaitedAndNeedsNoFetch(long seed) {

@@ -32,7 +32,7 @@ final class FormatsTest {
       Message.Nomination.of(7, 2, VOTES.getFirst());
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Blocks(Message.Hop.TO_BUNDLER, List.of(BLOCK)),
+          new Message.Blocks(Message.Hop.TO_SPONSOR, List.of(BLOCK)),
           new Message.Proposal(CUT, Bytes.ofText("signature"), VOTES, List.of(BLOCK), true),
           new Message.Vote(VOTES.getFirst()),
           new Message.Appeal(VOTES, VOTES, 1000),
@@ -50,7 +50,8 @@ final class FormatsTest {
           NOMINATION,
           new Message.Proposal(CUT, Bytes.ofText("signature"), VOTES, List.of(), true, NOMINATION),
           new Message.Lag(5),
-          new Message.Unwilling());
+          new Message.Unwilling(),
+          new Message.Blocks(Message.Hop.TO_CREW, 4, List.of(BLOCK)));
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

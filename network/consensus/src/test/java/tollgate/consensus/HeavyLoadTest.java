@@ -42,7 +42,7 @@ final class HeavyLoadTest {
     Map<Integer, Long> bytesBySender = new HashMap<>();
     cluster.isDropped =
         (from, message) -> {
-          if (message instanceof Blocks(_, List<Block> blocks)) {
+          if (message instanceof Blocks(_, _, List<Block> blocks)) {
             bytesBySender.merge(from, blocks.stream().mapToLong(Block::sizeBytes).sum(), Long::sum);
           }
           return false;

@@ -55,23 +55,27 @@ final class HostileTest {
 
   /** Its owner sent it to the leader alone, and shares it once that leader has failed. */
   @Test
-  void aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce() {
+  void aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce() {
     Block block = Block.sign(8, 1, new byte[10], domain, FakeSignatures.signer(8));
     cluster.get(0).loop.kill();
     tell(proposal(1, List.of(block.id()), List.of()));
     cluster.world.runFor(30_000);
     tell(new Message.Blocks(Message.Hop.LAST, List.of(block)));
-    List<Message> sent = new ArrayList<>();
-    cluster.isDropped = (from, message) -> from == victim.index && !sent.add(message);
+    List<Integer> handed = new ArrayList<>();
+    cluster.loss =
+        (from, to, message) ->
+            from == victim.index
+                && message instanceof Message.Blocks it
+                && it.hop() == Message.Hop.TO_CREW
+                && !handed.add(to);
     for (int i = 0; i < 2; i++) {
-      byte[] frame = new Message.Blocks(Message.Hop.TO_BUNDLER, List.of(block)).toFrame();
+      byte[] frame = new Message.Blocks(Message.Hop.TO_SPONSOR, List.of(block)).toFrame();
       victim.consensus.onFrame(8, frame);
       cluster.world.runFor(50_000);
     }
 
-    assertThat(sent)
-        .filteredOn(it -> it instanceof Message.Blocks b && b.hop() == Message.Hop.TO_FORWARDER)
-        .hasSize(3);
+    assertThat(handed).doesNotHaveDuplicates();
+    assertThat(handed.stream().map(to -> to % 4)).contains(1, 2, 3);
   }
 
   @Test

@@ -84,7 +84,7 @@ final class ObjectionsTest {
     assertNoTermEndsBeside(
         slow -> {
           if (cluster.world.random().nextInt(25) == 0) {
-            long micros = cluster.world.random().nextLong(900_000);
+            double micros = cluster.world.random().nextDouble(900_000);
             slow.loop.run(() -> slow.core.submit(() -> slow.core.charge(micros)));
           }
         },

@@ -35,6 +35,7 @@ final class OtherReleasesTest {
 
   @Test
   void everyMessageIsAmongTheKindsThatWeState() {
-    assertThat(Message.class.getPermittedSubclasses()).hasSize(Message.LAST_TAG);
+    // Blocks have two.
+    assertThat(Message.class.getPermittedSubclasses()).hasSize(Message.LAST_TAG - 1);
   }
 }

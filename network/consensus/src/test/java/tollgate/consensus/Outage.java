@@ -38,6 +38,7 @@ record Outage(Cluster cluster, int perSecond) {
       case "pause" -> pause(shuffled().subList(0, cluster.members.size() / 10), 5 * SECOND);
       case "pause-leader" -> pause(List.of(cluster.leader()), 5 * SECOND);
       case "noise" -> cluster.members.forEach(member -> steal(member, 0));
+      case "mute" -> mute(minority());
       case "slow-leader" -> stutter(cluster.leader());
       case "restart" -> restart(cluster.members);
       case "silence-others" -> {
@@ -84,6 +85,17 @@ record Outage(Cluster cluster, int perSecond) {
     }
     gaps.add(cluster.world.nowMicros() - lastMicros);
     return new Silences(gaps.removeFirst(), gaps.stream().max(Long::compare).orElse(0L));
+  }
+
+  /** They vote and take users, and pass on no one else's blocks. */
+  void mute(List<Cluster.Member> victims) {
+    BitSet muted = new BitSet();
+    victims.forEach(victim -> muted.set(victim.index));
+    cluster.isDropped =
+        (from, message) ->
+            muted.get(from)
+                && message instanceof Message.Blocks it
+                && it.blocks().stream().anyMatch(block -> block.lane() != from);
   }
 
   private void pause(List<Cluster.Member> victims, long micros) {

@@ -64,7 +64,7 @@ final class EdgeMessages {
 
   Message next() {
     return switch (random.nextInt(KINDS)) {
-      case 0 -> new Message.Blocks(any(Message.Hop.values()), some(this::block));
+      case 0 -> new Message.Blocks(any(Message.Hop.values()), random.nextInt(8), some(this::block));
       case 1, 2 -> proposal();
       case 3 -> new Message.Vote(vote());
       case 4 -> new Message.Appeal(someOf(certificates), some(this::vote), clockMs());

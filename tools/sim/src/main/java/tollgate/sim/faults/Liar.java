@@ -152,7 +152,9 @@ public final class Liar implements Member.Mouth {
               replaceOwn(honest, it -> Junk.mixedInto(it, insider.committee().at(0).domain()));
           default -> honest.blocks();
         };
-    return blocks.isEmpty() ? List.of() : List.of(new Message.Blocks(honest.hop(), blocks));
+    return blocks.isEmpty()
+        ? List.of()
+        : List.of(new Message.Blocks(honest.hop(), honest.place(), blocks));
   }
 
   private List<Message> rewriteProposal(int peer, Message.Proposal honest) {

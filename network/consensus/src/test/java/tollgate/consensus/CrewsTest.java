@@ -1,0 +1,117 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.consensus.Cluster.SECOND;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Hop;
+
+/** Blocks that are too large to go with cuts, among liars. Times here are simulated. */
+final class CrewsTest {
+  private static final int SIZE = 128;
+  private static final int PER_SECOND = 100;
+  private static final int SECONDS = 4;
+
+  private final Cluster cluster =
+      new Cluster(1, SIZE, Tuning.STANDARD.withRemoteRegions(Set.of("a", "e")));
+  private long skipsAtStart;
+
+  @Test
+  void withNoFaultEachIsSentABlockLittleMoreThanOnce() {
+    long[] copies = {0};
+    cluster.loss =
+        (_, _, message) -> {
+          copies[0] += message instanceof Blocks it ? it.blocks().size() : 0;
+          return false;
+        };
+    offer();
+
+    assertThat(copies[0]).isLessThan(PER_SECOND * SECONDS * SIZE * 6 / 5);
+    assertThat(total("block_fetches") + total("bundles_stood_in_for")).isZero();
+  }
+
+  @Test
+  void aThirdThatPassNothingOnDelayFewBlocks() {
+    cluster.awaitReady();
+    Outage outage = new Outage(cluster, 0);
+    outage.mute(outage.minority());
+    offer();
+
+    assertAllGoesOn();
+    assertThat(cluster.waitMs(0.9)).isLessThan(750);
+    assertThat(total("block_fetches")).isLessThan(10 * SIZE);
+  }
+
+  @Test
+  void aThirdThatWriteOnlyToTheirCrewsAndTheLeaderStopNoOne() {
+    Set<Integer> liars = liars();
+    int leader = cluster.leader().index;
+    Set<List<Object>> handed = new HashSet<>();
+    cluster.loss =
+        (from, to, message) -> {
+          if (message instanceof Blocks it && it.hop() == Hop.TO_CREW) {
+            it.blocks().forEach(block -> handed.add(List.of(to, block.id())));
+          }
+          return liars.contains(from)
+              && to != leader
+              && message instanceof Blocks it
+              && it.blocks().stream().anyMatch(block -> !handed.contains(List.of(to, block.id())));
+        };
+    offer();
+
+    assertAllGoesOn();
+  }
+
+  @Test
+  void norDoLanesThatWriteOnlyToTheLeadersRegion() {
+    Set<Integer> liars = liars();
+    int region = cluster.leader().index % 4;
+    cluster.loss =
+        (from, to, message) ->
+            liars.contains(from) && to % 4 != region && message instanceof Blocks;
+    offer();
+
+    assertAllGoesOn();
+  }
+
+  @Test
+  void peersThatKnowNoCrewsGetAndForwardBlocks() {
+    cluster.understands = (peer, kind) -> peer % 3 == 0 || kind < Blocks.TO_CREW_TAG;
+    offer();
+
+    assertThat(total("block_fetches") + total("blocks_resent")).isZero();
+  }
+
+  private Set<Integer> liars() {
+    cluster.awaitReady();
+    return new Outage(cluster, 0)
+        .minority().stream().map(member -> member.index).collect(Collectors.toSet());
+  }
+
+  private void assertAllGoesOn() {
+    assertThat(cluster.waitMs(0.99)).isLessThan(1_200);
+    assertThat(total("skip_votes")).isEqualTo(skipsAtStart);
+  }
+
+  private void offer() {
+    cluster.awaitReady();
+    cluster.world.runFor(SECOND);
+    skipsAtStart = total("skip_votes");
+    for (int i = 0; i < PER_SECOND * SECONDS; i++) {
+      cluster.get(cluster.world.random().nextInt(SIZE)).submit(5 << 10);
+      cluster.world.runFor(SECOND / PER_SECOND);
+    }
+    cluster.assertAllServed();
+  }
+
+  private long total(String counter) {
+    return cluster.members.stream()
+        .mapToLong(it -> it.consensus.status().counters().getOrDefault(counter, 0L))
+        .sum();
+  }
+}
