@@ -12,8 +12,9 @@ There were two ways to catch up. A replay costs as much as keeping up does, so a
 | Way | Verdict |
 |---|---|
 | Fetch a live snapshot's changed keys, chunk by chunk, into the open ledger | Not built. A view is pinned at the *next* cut and offered once that is certified. When the slow one's vote is needed there is no next certificate, so it fails just when it matters |
-| Serve the log's runs | Not built. They end in the middle of cuts, where no certificate is, and ending one at each cut would multiply what a start replays |
-| **Keep each cut's changes in memory** | Any certified height can be served at once. It costs every node one copy of what its journal has already encoded, and up to 256 MiB |
+| Serve only the log's runs | They end every few megabytes, so they do not lead to the last certificate. Ending one at each cut would multiply what a start replays |
+| Keep each cut's changes in memory | Built first. Any certified height can be served at once, but 256 MiB hold under 30 s at 10,000 a second, so a return still needed a snapshot |
+| **The last seconds from memory, and the rest from the log** | A run now ends with a cut, once it is three quarters full. It costs every node one copy of what its journal has already encoded, and up to 64 MiB |
 
 One peer serves a whole leap. Checking it in parts would take a manifest of the state, and so a pinned view. A liar therefore wastes a whole leap, of at most 32 MiB.
 The changes are staged in the store's own tree, under a view, so a wrong root is undone by going back to the viewed root. The engine is then opened again, as after a restart, which needs no knowledge of what it caches. Judged ids and checked programs are carried over.

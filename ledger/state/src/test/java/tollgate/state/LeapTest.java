@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.store.ClaimedChanges;
 import tollgate.state.store.MemoryLog;
+import tollgate.state.store.RecentChanges;
 import tollgate.state.store.Storage;
 
 /** A ledger that leaps is the one that ran the cuts, and false changes leave it as it was. */
@@ -26,10 +28,11 @@ class LeapTest {
   private static final int SLACK_BYTES = 1 << 20;
 
   private final List<CheckedCut> cuts = new ArrayList<>();
+  private final MemoryLog log = new MemoryLog();
   private Exchange exchange;
 
   private void open(Edition edition, long cacheBytes) {
-    Storage storage = new Storage(new MemoryLog(), cacheBytes, SLACK_BYTES);
+    Storage storage = new Storage(log, cacheBytes, SLACK_BYTES);
     Budget starved = new Budget(300, 1200, 0, 4800, 3, 200);
     exchange = new Exchange(edition, starved, 1L << 40, new Tariff(1, 1 << 30), storage);
     exchange.cuts = cuts::add;
@@ -127,21 +130,31 @@ class LeapTest {
   }
 
   @Test
-  void theOldestChangesGoOnceTheyFillAQuarterOfTheCache() {
+  void changesThatHaveLeftMemoryComeFromTheLogForAsLongAsItHasThem() {
     open(Edition.NEWEST, 1 << 20);
     Ledger behind = exchange.restored();
+    RecentChanges recent = exchange.ledger.recentChanges();
     RandomHistory history = new RandomHistory(exchange, new Random(1));
-    while (exchange.ledger.recentChanges().sizeBytes(1, 1).isPresent()) {
-      exchange.cut(history.odd(), history.odd());
-    }
-    for (int cut = 0; cut < 60; cut++) {
-      behind = cut == 58 ? exchange.restored() : behind;
-      exchange.cut(history.odd(), history.odd());
+    List<Checkpoint> way = new ArrayList<>();
+    while (recent.oldestInMemory() < 60) {
+      way.add(exchange.cut(history.odd(), history.odd(), history.odd()).checkpoint());
     }
 
-    byte[] changes = changesAfter(behind.checkpoint().height());
-    Checkpoint to = exchange.ledger.checkpoint();
-    assertThat(behind.leap(to, ClaimedChanges.decode(changes), Workers.NONE)).isTrue();
+    int leaps = 0;
+    for (Checkpoint to : way) {
+      Optional<byte[]> changes = recent.merged(behind.checkpoint().height(), to.height());
+      if (changes.isPresent()) {
+        assertThat(behind.leap(to, ClaimedChanges.decode(changes.get()), Workers.NONE)).isTrue();
+        leaps += to.height() < recent.oldestInMemory() ? 1 : 0;
+      }
+    }
+    assertThat(leaps).isGreaterThan(2);
+    assertIsCurrent(behind);
+
+    long logged =
+        way.stream().map(Checkpoint::height).filter(recent::isLogged).findFirst().orElseThrow();
+    log.forgetBelow(log.end());
+    assertThat(recent.merged(1, logged)).isEmpty();
   }
 
   private byte[] changesAfter(long height) {

@@ -20,7 +20,7 @@ final class Journal {
 
   private static final int PACE = 3;
 
-  private static final long RECENT_BYTES_MAX = 256 << 20;
+  private static final long RECENT_BYTES_MAX = 64 << 20;
 
   final RecentChanges recent;
 
@@ -50,7 +50,7 @@ final class Journal {
   Journal(Storage storage) {
     this.storage = storage;
     this.log = storage.log();
-    this.recent = new RecentChanges(Math.min(RECENT_BYTES_MAX, storage.cacheBytes() / 4));
+    this.recent = new RecentChanges(log, Math.min(RECENT_BYTES_MAX, storage.cacheBytes() / 4));
   }
 
   void goOnFrom(Version version, long keptOffset) {
@@ -78,6 +78,10 @@ final class Journal {
     if (basePlace != Node.NOWHERE) {
       share();
       recent.endHeight(height);
+      // A run that ends with a height can take a peer there.
+      if (changes.stream().anyMatch(it -> it.sizeBytes() >= runBytesMax() * 3 / 4)) {
+        endRun(/* endsHeight= */ true);
+      }
     }
   }
 
@@ -126,7 +130,7 @@ final class Journal {
       beginTurn();
       advance(root, Long.MAX_VALUE);
     }
-    endRun();
+    endRun(/* endsHeight= */ true);
     runs.dropBelow(log.end() - Cleaner.lengthMax(storage, root));
     // A turn that a restart cuts short is begun again at once.
     long spent = turn == null ? spentBytes : spentBytesMax(root);
@@ -164,12 +168,16 @@ final class Journal {
 
   private Changes roomIn(Section section, int valueBytes) {
     Changes those = changes.get(section.ordinal());
-    if (those.sizeBytes() >= Math.min(Changes.BYTES_MAX, storage.slackBytes() / 16)) {
-      endRun();
+    if (those.sizeBytes() >= runBytesMax()) {
+      endRun(/* endsHeight= */ false);
     }
     heightBefore = hasChanges() ? heightBefore : height - 1;
     uncountedBytes += Changes.VALUE_AT + valueBytes;
     return those;
+  }
+
+  private long runBytesMax() {
+    return Math.min(Changes.BYTES_MAX, storage.slackBytes() / 16);
   }
 
   private boolean hasChanges() {
@@ -180,11 +188,13 @@ final class Journal {
     Section.ALL.forEach(section -> changes.get(section.ordinal()).shareWith(recent, section));
   }
 
-  private void endRun() {
+  private void endRun(boolean endsHeight) {
     if (hasChanges()) {
       share();
       long before = log.end();
-      runs.add(new Runs.Listed(Run.write(log, changes), before, height), heightBefore);
+      long place = Run.write(log, changes);
+      runs.add(new Runs.Listed(place, before, height), heightBefore);
+      recent.addRun(new LoggedChanges.Logged(place, log.end() - before, height, endsHeight));
       changes.forEach(Changes::clear);
       spentBytes += log.end() - before;
       countedOffset += log.end() - before;

@@ -9,18 +9,22 @@ import java.util.TreeMap;
 
 /**
  * What the last heights changed, as {@link Strips}, for peers that are behind. The writer adds to
- * it, and any thread may read. It lies in a ring of slabs that are used again, so the collector has
- * nothing to do.
+ * it, and any thread may read. The newest lie in a ring of slabs that are used again, so the
+ * collector has nothing to do. Older ones are {@link LoggedChanges}.
  */
 public final class RecentChanges {
-  /** About 100 seconds of a busy network. */
-  public static final int HEIGHTS_MAX = 2048;
+  /** About 200 seconds of a busy network. */
+  public static final int HEIGHTS_MAX = 4096;
 
   /** The most that is merged at once. */
   public static final int MERGED_BYTES_MAX = 32 << 20;
 
   private static final int SLAB_BYTES = 64 << 10;
 
+  /** What a byte in the log counts as. The log has about a third of what was changed. */
+  private static final int RAW_PER_LOGGED_BYTE = 2;
+
+  private final LoggedChanges logged;
   private final int slabsMax;
   private final List<byte[]> slabs = new ArrayList<>();
 
@@ -28,16 +32,41 @@ public final class RecentChanges {
   private final NavigableMap<Long, Long> endByHeight = new TreeMap<>();
 
   private long end;
+  private long lastHeight;
 
   /** The number of the first of the slabs, among all that there have been. */
   private long firstSlab;
 
-  RecentChanges(long bytesMax) {
+  RecentChanges(NodeLog log, long bytesMax) {
+    this.logged = new LoggedChanges(log);
     this.slabsMax = (int) (bytesMax / SLAB_BYTES);
   }
 
-  /** The size of the changes after one height and up to another, if it has them all. */
-  public synchronized OptionalLong sizeBytes(long afterHeight, long toHeight) {
+  /**
+   * About the size, unmerged, of the changes after one height and up to another, if it has them.
+   */
+  public OptionalLong sizeBytes(long afterHeight, long toHeight) {
+    List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
+    return runs.isEmpty()
+        ? sizeInRing(afterHeight, toHeight)
+        : OptionalLong.of(RAW_PER_LOGGED_BYTE * sizeOf(runs));
+  }
+
+  /** Whether changes that lead to a height outlast those in memory. */
+  public boolean isLogged(long height) {
+    return logged.endsAt(height);
+  }
+
+  /** To a lower height, only changes that are logged can lead. */
+  public synchronized long oldestInMemory() {
+    return endByHeight.isEmpty() ? lastHeight : endByHeight.firstKey();
+  }
+
+  private static long sizeOf(List<LoggedChanges.Logged> runs) {
+    return runs.stream().mapToLong(LoggedChanges.Logged::bytes).sum();
+  }
+
+  private synchronized OptionalLong sizeInRing(long afterHeight, long toHeight) {
     Long from = endByHeight.get(afterHeight);
     Long to = endByHeight.get(toHeight);
     return from == null || to == null || afterHeight > toHeight
@@ -45,13 +74,20 @@ public final class RecentChanges {
         : OptionalLong.of(to - from);
   }
 
-  /** Those changes with each key's last value, unless they are too large. */
+  /**
+   * Those changes, with few that a later one replaces, unless they are too large. It may read the
+   * disk. It never gives other bytes for the same heights, since the log outlasts the ring.
+   */
   public Optional<byte[]> merged(long afterHeight, long toHeight) {
+    List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
+    if (!runs.isEmpty()) {
+      return sizeOf(runs) > MERGED_BYTES_MAX ? Optional.empty() : logged.read(runs);
+    }
     long from;
     long size;
     synchronized (this) {
       from = endByHeight.getOrDefault(afterHeight, 0L);
-      size = sizeBytes(afterHeight, toHeight).orElse(Long.MAX_VALUE);
+      size = sizeInRing(afterHeight, toHeight).orElse(Long.MAX_VALUE);
     }
     if (size > MERGED_BYTES_MAX - 2 * Strips.HEADER_BYTES) {
       return Optional.empty();
@@ -83,12 +119,18 @@ public final class RecentChanges {
     }
   }
 
+  void addRun(LoggedChanges.Logged run) {
+    logged.add(run);
+  }
+
   /** Says that all changes of a height have been added. */
   synchronized void endHeight(long height) {
-    if (!endByHeight.containsKey(height - 1)) {
+    if (height != lastHeight + 1) {
       forget();
     }
+    lastHeight = height;
     if (slabsMax > 0) {
+      logged.endHeight(height);
       endByHeight.put(height, end);
       endByHeight.headMap(height - HEIGHTS_MAX).clear();
     }
@@ -97,6 +139,7 @@ public final class RecentChanges {
   /** Serves nothing that came before the next height's end. */
   public synchronized void forget() {
     endByHeight.clear();
+    logged.forget();
   }
 
   private void add(byte[] bytes, int from, int length) {

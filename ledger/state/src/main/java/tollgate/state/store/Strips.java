@@ -60,7 +60,7 @@ final class Strips {
     }
   }
 
-  private static int sizeAt(byte[] strips, int at) {
+  static int sizeAt(byte[] strips, int at) {
     return Changes.VALUE_AT + Changes.valueBytes(strips, at);
   }
 

@@ -45,7 +45,7 @@ public final class MemoryLog implements NodeLog {
     end = offset;
   }
 
-  void forgetBelow(long offset) {
+  public void forgetBelow(long offset) {
     frames.headMap(offset).clear();
   }
 }

@@ -96,7 +96,7 @@ final class LeapFetch {
   /** For any thread, once it is whole. Throws {@link MalformedException} at a lie. */
   Leap checked(Committee committee) {
     route().check(afterHeight, committee);
-    return new Leap(route().anchor(), route().way().chain(), ClaimedChanges.decode(changes));
+    return new Leap(route().anchor(), route().passed(), ClaimedChanges.decode(changes));
   }
 
   private void askForMore() {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,15 @@ import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.peers.Message;
 
-/** Serves leaps from memory. It pins nothing, reads no disk and hashes nothing. */
+/** Serves leaps. It pins nothing, and reads and hashes no page of the state. */
 public final class LeapServer {
   /** An array of half a megabyte is humongous to G1. */
   static final int SLICE_BYTES = 448 << 10;
 
-  /** An anchor is large, so beside the newest only one in so many heights is kept. */
+  /** An anchor is large, so only the newest, the logged and one in so many heights are kept. */
   private static final int HEIGHTS_PER_LANDING = 8;
 
-  private record Landing(Anchor anchor, Votes votes) {}
+  private record Landing(Anchor anchor, Votes votes, boolean isLogged) {}
 
   private final Supplier<Optional<RecentChanges>> changes;
   private final ServedChanges toPeers;
@@ -46,6 +47,7 @@ public final class LeapServer {
 
   public void tick() {
     toPeers.dropIdle();
+    changes.get().ifPresent(this::dropUnreachable);
     toGuests.dropIdle();
   }
 
@@ -62,9 +64,14 @@ public final class LeapServer {
     checkpoints.put(below.height(), below);
     certified.cuts().forEach(cut -> checkpoints.put(cut.height(), cut.checkpoint()));
     if (below.height() / HEIGHTS_PER_LANDING == last.height() / HEIGHTS_PER_LANDING) {
-      landings.remove(below.height());
+      landings.computeIfPresent(below.height(), (_, it) -> it.isLogged ? it : null);
     }
-    landings.put(last.height(), new Landing(last.anchor(), certified.votes()));
+    for (Executed cut : certified.cuts()) {
+      boolean isLogged = changes.get().filter(it -> it.isLogged(cut.height())).isPresent();
+      if (isLogged || cut.height() == last.height()) {
+        landings.put(cut.height(), new Landing(cut.anchor(), certified.votes(), isLogged));
+      }
+    }
     checkpoints.headMap(last.height() - RecentChanges.HEIGHTS_MAX).clear();
     landings.headMap(checkpoints.firstKey()).clear();
   }
@@ -78,9 +85,10 @@ public final class LeapServer {
       return () -> Optional.of(new Message.RouteReply(after, Bytes.EMPTY));
     }
     long to = landing.anchor.height();
+    long certified = landing.votes.ballot().number();
     var way =
         new CertifiedCheckpoint(
-            List.copyOf(checkpoints.subMap(after, true, to, true).values()), landing.votes);
+            List.copyOf(checkpoints.subMap(after, true, certified, true).values()), landing.votes);
     return () ->
         Optional.of(
             new Message.RouteReply(
@@ -107,6 +115,10 @@ public final class LeapServer {
                     .orElse(Bytes.EMPTY)));
   }
 
+  private void dropUnreachable(RecentChanges recent) {
+    landings.headMap(recent.oldestInMemory()).values().removeIf(it -> !it.isLogged);
+  }
+
   private static Bytes sliceOf(byte[] all, int offset) {
     int from = Math.min(offset, all.length);
     return Bytes.wrap(Arrays.copyOfRange(all, from, Math.min(all.length, from + SLICE_BYTES)));
@@ -116,14 +128,17 @@ public final class LeapServer {
   private @Nullable Landing landingFor(Message.RouteRequest request, RecentChanges recent) {
     long after = request.afterHeight();
     long bytesWanted = Math.min(request.bytesWanted(), RecentChanges.MERGED_BYTES_MAX - 64);
+    if (!checkpoints.containsKey(after)) {
+      return null;
+    }
     Landing best = null;
     for (Landing next : landings.tailMap(after, false).values()) {
-      long bytes = recent.sizeBytes(after, next.anchor.height()).orElse(Long.MAX_VALUE);
-      if (best != null && bytes > bytesWanted) {
+      OptionalLong bytes = recent.sizeBytes(after, next.anchor.height());
+      if (best != null && bytes.orElse(0) > bytesWanted) {
         break;
       }
-      best = next;
+      best = bytes.isPresent() ? next : best;
     }
-    return checkpoints.containsKey(after) ? best : null;
+    return best;
   }
 }

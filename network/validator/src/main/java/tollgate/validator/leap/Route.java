@@ -14,7 +14,7 @@ import tollgate.state.store.RecentChanges;
  * All of a leap but its changes.
  *
  * @param anchor the cut where it lands
- * @param way the checkpoints from where it starts to there
+ * @param way the checkpoints from where it starts, past there, to one that has a certificate
  */
 record Route(Anchor anchor, CertifiedCheckpoint way, int changesBytes) {
   static Route decode(Decoder in) {
@@ -33,13 +33,19 @@ record Route(Anchor anchor, CertifiedCheckpoint way, int changesBytes) {
   }
 
   CertifiedCheckpoint landing() {
-    return new CertifiedCheckpoint(List.of(way.chain().getLast()), way.votes());
+    List<Checkpoint> chain = way.chain();
+    return new CertifiedCheckpoint(chain.subList(passed().size() - 1, chain.size()), way.votes());
+  }
+
+  /** The checkpoints from where it starts to where it lands. */
+  List<Checkpoint> passed() {
+    return way.chain().stream().takeWhile(it -> it.height() <= toHeight()).toList();
   }
 
   /** Throws {@link MalformedException} unless this committee stands behind it all. */
   void check(long afterHeight, Committee committee) {
     Checkpoint first = way.checkpoint();
-    Checkpoint last = way.chain().getLast();
+    Checkpoint last = toHeight() > first.height() ? passed().getLast() : first;
     if (first.height() != afterHeight
         || last.height() <= Math.max(afterHeight, committee.start().height())
         || last.height() != anchor.height()

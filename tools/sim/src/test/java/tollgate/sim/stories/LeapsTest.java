@@ -21,6 +21,7 @@ import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
+import tollgate.validator.snapshot.StateSizes;
 
 /** No validator trails for long, whoever lies to it. Times here are simulated. */
 final class LeapsTest {
@@ -84,6 +85,32 @@ final class LeapsTest {
 
     assertIsBack();
     assertThat(rig.member(3).countEver(Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
+  void changesThatHaveLeftThePeersMemoryComeFromTheirLogs() {
+    rig = Rig.worldwide(1, 4, Settings.STANDARD.withState(new StateSizes(512 << 10, 64 << 10)));
+    stayAway(100);
+
+    assertIsBack();
+    assertThat(rig.count(3, Count.LEAP_BYTES)).isGreaterThan(128 << 10);
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
+  void noRequestAtAnEdgeHaltsAServer() {
+    rig.payFor(12);
+    long height = rig.at(0).status().height();
+    List<Long> heights = List.of(0L, 1L, 2L, height - 1, height, height + 1, Long.MAX_VALUE);
+    for (long after : heights) {
+      for (int size : List.of(0, 1, Integer.MAX_VALUE)) {
+        rig.at(0).onFrame(3, new Message.RouteRequest(after, size).toFrame());
+        heights.forEach(
+            to -> rig.at(0).onFrame(3, new Message.ChangesRequest(after, to, size).toFrame()));
+        rig.world.runFor(SECOND / 20);
+      }
+    }
+    rig.deploy(0, rig.payment());
   }
 
   enum Falsehood {
