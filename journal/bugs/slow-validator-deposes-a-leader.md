@@ -3,7 +3,7 @@
 - Ids: none
 - Status: fixed in 0.8.0
 - Found by: a model, on 96 real validators with noisy hosts
-- Test: [`ObjectionsTest.oneThatRunsCutsLateEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java), and the four that follow it
+- Test: [`ObjectionsTest.oneThatRunsCutsLateEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java), and those that follow it
 
 **Seen.** At 10,000 a second with no fault, objections ended six terms in 200 s. Doors began to shed load with those changes of leader.
 
@@ -16,7 +16,7 @@
 | trails by 17 to 100 heights, and loses a block | It was too far behind to resend, but not to object |
 
 **Fix.** An objection needs an [inquiry](../../network/consensus/src/main/java/tollgate/consensus/Inquiry.java) as well as the wait. Two questions follow the resent block, and their answers name a view by which the leader had its chance. The validator objects only once it has been handed that view's final cut. Each step is as slow as the validator, so no threshold says how slow is too slow.
-A payload that was passed over now goes straight to the leader, ahead of later blocks, and a second passing over needs no inquiry. Whoever may object also resends, and a lane no longer counts blocks that decided cuts have settled.
+A payload that was passed over now goes straight to the leader, ahead of later blocks, and a second passing over needs no inquiry. That does not hold after a leap or a snapshot, since an unseen cut may have held the block: a first version of this fix let a validator that kept leaping end a term. Whoever may object also resends, and a lane no longer counts blocks that decided cuts have settled.
 
 | Option | Why not |
 |---|---|

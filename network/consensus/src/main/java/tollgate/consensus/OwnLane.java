@@ -100,6 +100,7 @@ final class OwnLane {
   private OptionalInt successor = OptionalInt.empty();
   private long pendingBytes;
   private long finalBytes;
+  private long finalHeight;
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
   private int madeBytes;
@@ -234,6 +235,9 @@ final class OwnLane {
   }
 
   void onFinal(FinalCut cut) {
+    // After a jump, a cut that we never saw may have held what seems passed over.
+    boolean hasSeenAll = cut.cut().height() == finalHeight + 1;
+    finalHeight = cut.cut().height();
     var settled = pending.headMap(cut.anchor().sequences().of(context.self()), true);
     for (Pending ours : settled.values()) {
       pendingBytes -= ours.block.sizeBytes();
@@ -242,7 +246,8 @@ final class OwnLane {
       } else {
         context.counters().count("blocks_passed_over");
         passedOver.add(ours);
-        if (ours.pressedLeader == context.terms().leaderOf(cut.cut().view())
+        if (hasSeenAll
+            && ours.pressedLeader == context.terms().leaderOf(cut.cut().view())
             && ours.pressedMicros == ours.madeMicros) {
           ours.wait.spurningLeader = ours.pressedLeader;
         }

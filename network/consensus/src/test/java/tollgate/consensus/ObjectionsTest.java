@@ -91,6 +91,20 @@ final class ObjectionsTest {
         50);
   }
 
+  /** It cannot tell whether the cuts that it never sees have held its blocks. */
+  @Test
+  void norDoesOneThatLeapsAgainAndAgain() {
+    long[] steps = {0};
+    assertNoTermEndsBeside(
+        slow -> {
+          if (steps[0]++ % 60 == 0) {
+            slow.onHistoryGone();
+            slow.executableHeight = slow.executedHeight - 63;
+          }
+        },
+        50);
+  }
+
   @Test
   void aLeaderCannotIgnoreOneThatTrails() {
     cluster.awaitReady();

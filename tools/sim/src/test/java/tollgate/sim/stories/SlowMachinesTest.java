@@ -3,7 +3,9 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tollgate.consensus.Tuning;
 import tollgate.sim.world.Speed;
 
 /** Machines of uneven speeds, some too slow for the load. Times here are simulated. */
@@ -21,5 +23,35 @@ final class SlowMachinesTest {
     startMicros = rig.world.nowMicros();
     rig.deploy(3, rig.payment());
     assertThat(rig.world.nowMicros() - startMicros).isGreaterThan(SECOND);
+  }
+
+  /** It can run about 55 a second, and 100 are offered. The leader is among the dead. */
+  @Test
+  void onceASlowValidatorIsNeededTheNetworkGoesOnAtItsSpeed() {
+    Rig rig = Rig.worldwide(1, 13);
+    int leader = rig.leader();
+    int slow = (leader + 4) % 13;
+    rig.members().forEach(it -> rig.member(it).setSpeed(Speed.running(it == slow ? 60 : 300)));
+    assertThat(receiptsIn(rig, 8)).as("no one waits for it").isGreaterThan(680);
+
+    IntStream.range(leader, leader + 4).forEach(it -> rig.kill(it % 13));
+    receiptsIn(rig, 1);
+    assertThat(receiptsIn(rig, 4)).isPositive();
+    long term = termAt(rig, slow);
+    assertThat(receiptsIn(rig, 10)).isGreaterThan(440);
+    assertThat(termAt(rig, slow)).isEqualTo(term);
+  }
+
+  private static int receiptsIn(Rig rig, int seconds) {
+    int before = rig.saved.size();
+    for (int i = 0; i < 100 * seconds; i++) {
+      rig.pay();
+      rig.world.runFor(SECOND / 100);
+    }
+    return rig.saved.size() - before;
+  }
+
+  private static long termAt(Rig rig, int member) {
+    return rig.at(member).status().consensus().view() / Tuning.STANDARD.termViews();
   }
 }
