@@ -11,14 +11,13 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
-| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
+| [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [A split's `else ()` can waive a price](empty-else-waives-a-price.md) | none | [`MovesTest.aSplitsEmptyElseWaivesNoPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) is expected to fail |
 | [An ended service keeps stray assets, and money for a frozen heir](ended-service-keeps-stray-assets.md) | none | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) is expected to fail |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none, since it was not reproduced |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
-| [Plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `smallOnesLeaveALargeOneItsRoom` and `longPlainOutputCostsMoreThanShort` are expected to fail. [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.deploymentsThatEachFitDoNotPassTheCapacityTogether`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), `norDoLargeOnesInOneCut`, `aLargeOneWaitsForTheRoomOfAnotherThatIsRunning` and [`RandomHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/RandomHistoriesTest.java) pass |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
@@ -27,6 +26,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
+| [Plain output costs no steps](plain-output-costs-no-steps.md) | K32 | [`CutSharesTest.longPlainOutputCostsMoreThanShort`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
@@ -154,6 +154,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A node took a dropped idle connection for a failed source](dead-kept-connection-fails-a-source.md) | none | [`ApiQueryTest.onlyARequestThatAKeptConnectionDroppedIsSentAgain`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java) |
+| [A stranger's empty call let a deadline beat a timely one](deadline-beats-a-timely-call.md) | `deadline-beats-a-timely-call` | [`LateCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A validator whose disk had hung or filled was not counted as out](deaf-validator-not-counted.md) | none | [`WhoIsOutTest.soIsOneWhoseDiskHangsThoughItStillSends`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
@@ -271,6 +272,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Generated contracts showed faults that the prover's checks did not know](generated-hostile-callers.md) | `generated/hostile-callers` | [`HostileCallersTest`](../../calculus/machine/src/test/java/tollgate/machine/HostileCallersTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box`, `break-prover3/argument-in-items-voids-close` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anArgumentInEachItemIsWeighed`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [Plain calls grew the ledger past its capacity](growth-past-capacity.md) | K32 | [`FullLedgerTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java), [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.smallOnesLeaveALargeOneItsRoom`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [A query with half a character reads another key's row](half-a-character-reads-another-row.md) | `api/half-a-character-reads-another-row` | [`JsonTest.halfACharacterIsNotTakenForAnother`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A handler of Java's feed that asked for more got its own cuts again](handler-that-asks-on-gets-its-cuts-again.md) | none | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [A crash as an epoch ends leaves the next committee with no state, for good](handover-crash-loses-state.md) | `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator` | [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -549,6 +551,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A restored joiner formatted itself again, erased its trace, and forked history](restored-joiner-formats-itself.md) | none | [`RunbooksTest.aKeyWhoseMachineSawItVoteDoesNotSeemNew`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFollowerThatFormatsItselfIsNeverPresumedNew`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Three joiners that were restored file by file formatted themselves as originals, and forked history](restored-mark-passes-for-new.md) | none | [`NewKeyMarkTest.aMarkThatIsRestoredBesideItsKeyCountsForNothing`](../../network/node/src/test/java/tollgate/node/config/NewKeyMarkTest.java), [`NewKeyMarkTest.norIsABackupOfHardLinks`](../../network/node/src/test/java/tollgate/node/config/NewKeyMarkTest.java) |
 | [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
+| [A retired plain name could go to other code](retired-name-goes-to-other-code.md) | `label-goes-to-other-code` | [`RetiredLabelsTest`](../../ledger/state/src/test/java/tollgate/state/RetiredLabelsTest.java) |
 | [A retired name locks what a service collects](retired-name-locks-collected-money.md) | `plain/retired-name-locks-collected-money` | [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) |  | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |

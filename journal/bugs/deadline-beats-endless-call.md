@@ -1,11 +1,11 @@
-# A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late
+# A deadline can beat a call that is slow in another contract, and a flood of timers fires late
 
 - Ids: N40, K41
 - Status: open
 - Found by: known from 0.4.0, and a model developer
 - Test: [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass
-- Exposed: calls that do over 128,000 ticks of work before they reach a contract
-- Meanwhile: call first, and do long work afterwards
+- Exposed: calls that do over 128,000 ticks of work in another contract before they reach one with a deadline. Under rules 8 the merge [refuses a call that is so slow in its own code](deadline-beats-a-timely-call.md). The test drives the machine alone, so it does not meet that refusal
+- Meanwhile: call a contract with a deadline directly
 
 [A long run holds the deadlines of what it imports](deadline-beats-long-call.md). Until it calls, it looks just like a stranger's run that never will. So whatever waits for it, anyone can make wait.
 

@@ -60,7 +60,7 @@ public record Budget(
     this(sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, 0);
   }
 
-  long sliceTicks() {
+  public long sliceTicks() {
     return ticks(sliceWorkMax);
   }
 

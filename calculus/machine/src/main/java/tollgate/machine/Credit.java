@@ -78,7 +78,7 @@ final class Credit {
       long lacking = 0;
       if (deposits.isRationed()) {
         units.spend(deposits.scarcityOf(TURN_UNITS));
-        run.addCredit(TURN_UNITS);
+        run.addCredit(deposits.mayLend() ? TURN_UNITS : 0);
         lacking = Math.max(0, run.lackingUnits() - TURN_UNITS);
       }
       long turn = lacking > 0 ? nextTurn(run, run.turn()) : slowRuns.virtualTicks();

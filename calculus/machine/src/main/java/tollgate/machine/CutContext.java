@@ -17,6 +17,7 @@ final class CutContext {
   private final Primitives primitives = new Primitives(meter);
   private final Books books;
   private final Queues queues;
+  private final Ceiling ceiling;
   private final Deposits deposits;
   private final Placeholders placeholders;
   private final Slice slice;
@@ -38,7 +39,8 @@ final class CutContext {
     this.books = new Books(state, meter, slice, queues, deployments);
     this.precedence = new Precedence(this);
     this.expectedCalls = new ExpectedCalls(this);
-    this.deposits = new Deposits(state, meter, books, queues, tariff);
+    this.ceiling = new Ceiling(state, tariff, purses.elsewhere());
+    this.deposits = new Deposits(state, meter, books, queues, tariff, ceiling);
     this.placeholders = new Placeholders(state, meter, books, deposits, purses);
   }
 
@@ -77,6 +79,10 @@ final class CutContext {
 
   Books books() {
     return books;
+  }
+
+  Ceiling ceiling() {
+    return ceiling;
   }
 
   Deposits deposits() {

@@ -42,7 +42,7 @@ final class DepositPool {
   private final List<Freed> freed = new ArrayList<>(2);
   private Stack own = Stack.EMPTY;
 
-  /** The units by which the run may yet grow the state in this cut, while room is rationed. */
+  /** The units by which the run may yet grow the state in this cut. */
   long spareUnits;
 
   /** The tokens that it has burnt in this cut while room was rationed. */
@@ -147,7 +147,7 @@ final class DepositPool {
     return taken;
   }
 
-  private Stack takeOwn(Stack soFar, long tokens) {
+  Stack takeOwn(Stack soFar, long tokens) {
     Stack.Halves halves = own.split(Math.min(own.tokens(), tokens - soFar.tokens()));
     own = halves.rest();
     return soFar.join(halves.first());

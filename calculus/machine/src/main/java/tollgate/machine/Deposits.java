@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
+import tollgate.machine.state.Reserves;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Storage;
@@ -25,7 +28,8 @@ import tollgate.machine.value.Weight;
  * when they go, and home when the run ends.
  *
  * <p>A term that finds the pool empty is stored all the same, and counts as unpaid. Once much is
- * unpaid, room is {@linkplain #isRationed rationed}, and a run waits for what it lacks.
+ * unpaid, room is {@linkplain #isRationed rationed}, and a run waits for what it lacks. So it does
+ * at the {@link Ceiling}.
  */
 final class Deposits {
   private final State state;
@@ -34,12 +38,15 @@ final class Deposits {
   private final Books books;
   private final Queues queues;
   private final Tariff tariff;
+  private final Ceiling ceiling;
   private final Map<Long, DepositPool> pools = new LinkedHashMap<>();
   private @Nullable DepositPool last;
+  private @Nullable Map<Long, Long> growthByAuthor;
   private long keptUnits;
   private long unpaidUnits;
 
-  Deposits(State state, Meter meter, Books books, Queues queues, Tariff tariff) {
+  Deposits(State state, Meter meter, Books books, Queues queues, Tariff tariff, Ceiling ceiling) {
+    this.ceiling = ceiling;
     this.state = state;
     this.storage = state.storage();
     this.meter = meter;
@@ -63,22 +70,43 @@ final class Deposits {
 
   /** Whether runs may outgrow their deposits only by the {@link Credit} that they are given. */
   boolean isRationed() {
-    return unpaidUnits > Tariff.units(tariff.unpaidBytesMax());
+    return !ceiling.isLifted()
+        && (unpaidUnits > Tariff.units(tariff.unpaidBytesMax()) || ceiling.isTight());
+  }
+
+  /** Lent room is cheap, so it must leave most of the ledger to those who pay. */
+  boolean mayLend() {
+    return !ceiling.holds() || unpaidUnits < ceiling.units() / 2;
   }
 
   /** What lending so much counts as: the further the unpaid state is past its limit, the more. */
   long scarcityOf(long units) {
-    return Math.ceilDiv(units * unpaidUnits, Tariff.units(tariff.unpaidBytesMax()));
+    return Math.max(
+        units, Math.ceilDiv(units * unpaidUnits, Tariff.units(tariff.unpaidBytesMax())));
   }
 
-  /**
-   * Takes rationed room for what an activation would publish, or else returns how much its run
-   * lacks. A token that the run burns counts as one put up, since it costs no less.
-   */
+  /** Takes room for what an activation would publish, or else returns how much its run lacks. */
   long claim(Activation activation, Task.Work work, long pursesOpened) {
+    if (!state.edition().has(Reserves.ARE_KEPT) && !isRationed()) {
+      return 0;
+    }
     long growth = growthOf(activation, work, pursesOpened);
+    DepositPool pool = poolOf(activation.run());
+    if (isRationed()) {
+      return claimRationed(growth, activation, pool);
+    }
+    long roomUnits = ceiling.roomWith(pool.spareUnits);
+    if (growth > roomUnits) {
+      return growth - roomUnits;
+    }
+    ceiling.take(growth, pool.spareUnits);
+    pool.spareUnits -= growth;
+    return 0;
+  }
+
+  /** A token that the run burns counts as one put up, since it costs no less. */
+  private long claimRationed(long growth, Activation activation, DepositPool pool) {
     Run run = activation.run();
-    DepositPool pool = poolOf(run);
     // What it puts back may have its deposit in a task, which does not count as room until then.
     for (Effect effect : activation.effects()) {
       if (effect instanceof Effect.Send send && growth > ownRoomAfter(activation.steps(), pool)) {
@@ -86,10 +114,12 @@ final class Deposits {
         pool.spareUnits += tariff.unitsFor(tokens > 0 ? tokens : pool.recall(send.mark(), false));
       }
     }
-    long borrowed = Math.max(0, growth - ownRoomAfter(activation.steps(), pool));
-    if (borrowed > run.creditUnits()) {
-      return borrowed - run.creditUnits();
+    long roomUnits = roomAfter(activation.steps(), run);
+    if (growth > roomUnits) {
+      return growth - roomUnits;
     }
+    long borrowed = Math.max(0, growth - ownRoomAfter(activation.steps(), pool));
+    ceiling.take(growth, pool.spareUnits);
     run.addCredit(-borrowed);
     pool.burnt += activation.steps();
     pool.spareUnits -= growth - borrowed;
@@ -98,7 +128,9 @@ final class Deposits {
 
   /** The units that a run may add once it has taken so many more steps. */
   long roomAfter(long steps, Run run) {
-    return ownRoomAfter(steps, poolOf(run)) + run.creditUnits();
+    DepositPool pool = poolOf(run);
+    return Math.min(
+        ownRoomAfter(steps, pool) + run.creditUnits(), ceiling.roomWith(pool.spareUnits));
   }
 
   /** Makes credit of the room that has no tokens behind it, which a cut's end would forget. */
@@ -169,6 +201,24 @@ final class Deposits {
     books.returnDeposit(rest);
   }
 
+  /** Sends home what a run's own deployment put up, and that run has yet to use. */
+  void giveUpOwn(Run run) {
+    DepositPool pool = poolOf(run);
+    Stack own = pool.takeOwn(Stack.EMPTY, Long.MAX_VALUE);
+    pool.spareUnits = 0;
+    books.turnTo(run);
+    books.returnDeposit(own);
+  }
+
+  /** The units that some work leaves more than it found, by the author whose code made them. */
+  Map<Long, Long> growthByAuthor(Runnable work) {
+    Map<Long, Long> growth = new HashMap<>();
+    growthByAuthor = growth;
+    work.run();
+    growthByAuthor = null;
+    return growth;
+  }
+
   /** Has the work that outlasts the cut pay like any term, and stores what its runs have left. */
   void carry() {
     for (Task task : state.newTasks()) {
@@ -176,7 +226,7 @@ final class Deposits {
     }
     for (DepositPool pool : pools.values()) {
       state.touch(pool.run());
-      storage.put(pool.run(), pool.takeToCarry(Long.MAX_VALUE));
+      charge(pool.run(), pool.takeToCarry(Long.MAX_VALUE));
     }
     pools.clear();
     last = null;
@@ -192,6 +242,16 @@ final class Deposits {
   void remove(Term term) {
     state.remove(term);
     storage.takeDepartures().forEach(gone -> refund(discharge(gone)));
+  }
+
+  /** Has a term pay for one that takes its place, and sends the rest of its deposit home. */
+  void replace(Term gone, Term heir, Run run) {
+    settle(run);
+    state.remove(gone);
+    Stack deposit = discharge(storage.takeDepartures().getFirst());
+    Stack.Halves parts = deposit.split(Math.min(deposit.tokens(), tokensFor(heir)));
+    add(heir, parts.first());
+    books.returnDeposit(parts.rest());
   }
 
   void refund(Stack deposit) {
@@ -242,14 +302,33 @@ final class Deposits {
   private void count(Term term, Stack deposit, int sign) {
     long units = term.units();
     keptUnits += sign * units;
-    unpaidUnits += sign * Math.max(0, units - tariff.unitsFor(deposit.tokens()));
+    long paidUnits = tariff.unitsFor(deposit.tokens());
+    unpaidUnits += sign * Math.max(0, units - paidUnits);
+    state.reserves().count(term, paidUnits, sign);
+    if (growthByAuthor != null) {
+      growthByAuthor.merge(authorOf(term), sign * units, Long::sum);
+    }
+  }
+
+  private static long authorOf(Term term) {
+    return switch (term) {
+      case Message message -> message.sender().author();
+      case Term.Timer timer -> timer.message().sender().author();
+      case Continuation parked -> parked.author().serial();
+      default -> Task.NO_AUTHOR;
+    };
   }
 
   private DepositPool poolOf(Run run) {
     if (last == null || last.run().serial() != run.serial()) {
       last = pools.get(run.serial());
     }
-    return last != null ? last : open(run, storage.take(run));
+    if (last != null) {
+      return last;
+    }
+    Stack carried = storage.take(run);
+    count(run, carried, -1);
+    return open(run, carried);
   }
 
   private DepositPool open(Run run, Stack own) {

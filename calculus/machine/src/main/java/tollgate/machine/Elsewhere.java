@@ -52,6 +52,11 @@ public interface Elsewhere {
     return Long.MAX_VALUE;
   }
 
+  /** What services and purses take of the capacity, but for {@link #openedPurses}. */
+  default long keptBytes() {
+    return 0;
+  }
+
   default boolean hasLabel(Hash publisher, String label) {
     return false;
   }

@@ -73,6 +73,7 @@ final class Interpreter {
     int slot = header.firstDrawSlot() - header.opens().size() - header.publications().size();
     for (String label : author.labels()) {
       if (cut.state().directory().published(author.deployer(), label) != null
+          || KeptLabels.has(author.deployer(), label, cut.state())
           || cut.purses().elsewhere().hasLabel(author.deployer(), label)) {
         throw Fault.labelTaken(label);
       }

@@ -83,7 +83,7 @@ final class Leftovers {
     for (String label : author.labels()) {
       Term.Published published = directory.published(author.deployer(), label);
       if (published != null && published.name().owner().serial() == author.serial()) {
-        state.remove(published);
+        KeptLabels.withdraw(published, run, cut);
       }
     }
   }

@@ -88,12 +88,14 @@ public final class Machine {
    * Fires the timers that are due, and starts deployments in order until the cut is full. The rest
    * leave no trace.
    *
+   * @param wayOut a call that has just {@linkplain #tryOut passed its trial}, and starts first
    * @param priorTicks the work that went into choosing them
    * @param workers who may share the deployments that {@linkplain Isolation meet no other}
    */
   public OpenCut open(
       long height,
       long timeMs,
+      @Nullable WayOut wayOut,
       List<Accepted> accepted,
       long priorTicks,
       Purses purses,
@@ -103,6 +105,9 @@ public final class Machine {
         new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     open.cut.meter().count(priorTicks);
     open.cut.placeholders().adoptPurses();
+    if (wayOut != null) {
+      wayOut.run(open.cut, open.scheduler, budget);
+    }
     open.start(accepted, true, workers);
     return open;
   }
@@ -156,11 +161,24 @@ public final class Machine {
    * for a carried run, it is reported as running. Its id must not be that of one which has run.
    */
   public Progress dryRun(long height, long timeMs, Accepted deployment, Purses purses) {
+    return dryRun(height, timeMs, deployment, false, purses);
+  }
+
+  /** The same for one that may have {@linkplain #tryOut passed a trial}. */
+  public Progress dryRun(
+      long height, long timeMs, Accepted deployment, boolean isWayOut, Purses purses) {
     state.begin();
     try {
       CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
       Scheduler scheduler = new Scheduler(cut, budget);
-      scheduler.runAlone(Launcher.launch(deployment, cut));
+      Run run = Launcher.launch(deployment, cut);
+      Runnable work = () -> scheduler.runAlone(run, cut.slice().ticks() + budget.dryRunTicks());
+      if (isWayOut) {
+        cut.ceiling().liftFor(work);
+      } else {
+        cut.ceiling().reserve(List.of(deployment));
+        work.run();
+      }
       scheduler.collectGarbage(1);
       cut.placeholders().refundProgramsUnless(state::wouldStore);
       cut.placeholders().closePurses(this::held);
@@ -181,6 +199,32 @@ public final class Machine {
     } finally {
       state.undo();
     }
+  }
+
+  /** Finds out what a call would keep as a cut's first. A cut may ask until it is opened. */
+  public WayOut.Trial tryOut(long height, long timeMs, WayOut wayOut, Purses purses) {
+    long ticks = state.ticks();
+    state.begin();
+    try {
+      CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
+      cut.placeholders().adoptPurses();
+      return wayOut.run(cut, new Scheduler(cut, budget), budget);
+    } finally {
+      state.undo();
+      if (isInCut) {
+        state.resume(ticks);
+      }
+    }
+  }
+
+  /** The room that is spoken for, and not yet in {@link #usage}. */
+  public long reservedUnits() {
+    return state.reserves().units();
+  }
+
+  /** How many purses {@link #usage} counts in full. */
+  public long coveredPurses() {
+    return state.reserves().coveredPurses();
   }
 
   public Tariff tariff() {
@@ -245,6 +289,12 @@ public final class Machine {
   /** The program that {@link #published} would have to load. */
   public Optional<Directory.ProgramSize> programBehind(Hash labelKey) {
     return Optional.ofNullable(state.directory().programBehind(labelKey));
+  }
+
+  /** Whether a program has this label, or had it until it retired. */
+  public boolean hasLabel(Hash publisher, String label) {
+    return programBehind(Directory.labelKey(publisher, label)).isPresent()
+        || KeptLabels.has(publisher, label, state);
   }
 
   /** Whether a deployment retired lately: see {@link Leftovers} for how long that is known. */

@@ -13,6 +13,7 @@ import tollgate.kernel.check.Instance;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Intents;
+import tollgate.machine.state.Reserves;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Profile;
 import tollgate.machine.value.Value;
@@ -37,12 +38,7 @@ public record Need(
 
   public static Need of(
       Instance instance, Profile profile, Edition edition, Supplier<Bytes> intent) {
-    long valueBytes = 0;
-    if (profile.rootBytes() > 0) {
-      for (Data argument : instance.arguments()) {
-        valueBytes = Math.max(valueBytes, Weight.of(Value.of(argument)));
-      }
-    }
+    long valueBytes = profile.rootBytes() > 0 ? largestArgumentOf(instance) : 0;
     Growth growth = profile.growth().or(new Growth(0, 0, valueBytes));
     return new Need(
         instance,
@@ -78,21 +74,57 @@ public record Need(
   }
 
   /**
-   * Whether the ledger takes a deployment with so many bytes in use. What is open must be able to
-   * finish.
+   * Whether a deployment is within its limit with so many bytes in use. What is open must be able
+   * to finish, so one that may be a way out has none.
    *
    * @param mayStay whether it can leave code of its own behind
    */
   public static boolean fits(
       Instance instance, boolean mayStay, Deposit deposit, long usedBytes, Tariff tariff) {
-    Header header = instance.program().program().header();
-    boolean isDirect = instance.program().program().direct() != null;
-    boolean isCall = (isDirect || !header.imports().isEmpty()) && header.publications().isEmpty();
-    if (deposit.units() == 0 || (isCall && !mayStay && header.draws().isEmpty())) {
+    if (deposit.units() == 0 || mayBeAWayOut(instance, mayStay)) {
       return true;
     }
-    long limitBytes = isCall ? tariff.capacityBytes() : tariff.nearlyFullBytes();
+    long limitBytes = isCall(instance) ? tariff.capacityBytes() : tariff.nearlyFullBytes();
     return deposit.units() <= (limitBytes - usedBytes) / Tariff.UNIT_BYTES;
+  }
+
+  /** Whether it is a call that brings no money and leaves no code, as a close or a claim is. */
+  public static boolean mayBeAWayOut(Instance instance, boolean mayStay) {
+    return isCall(instance) && !mayStay && instance.program().program().header().draws().isEmpty();
+  }
+
+  /** The units to set aside when a plain deployment is accepted. */
+  public static long roomOf(Instance instance, Deposit deposit) {
+    return deposit.units() + (instance.labels().isEmpty() ? 0 : Reserves.WAY_OUT_UNITS);
+  }
+
+  private static boolean isCall(Instance instance) {
+    Header header = instance.program().program().header();
+    boolean isDirect = instance.program().program().direct() != null;
+    return (isDirect || !header.imports().isEmpty()) && header.publications().isEmpty();
+  }
+
+  /** About the most work that its own code may do before it sends to an import. */
+  public long detourTicks() {
+    long loopSteps =
+        switch (profile.detour().loop()) {
+          case NONE -> 0;
+          case PROVED -> instance.bound();
+          case FUNDED ->
+              instance.demand().stream()
+                  .mapToLong(claim -> Math.min(claim.amount(), Integer.MAX_VALUE))
+                  .sum();
+        };
+    long valueBytes = profile.detour().largeUses() == 0 ? 0 : largestArgumentOf(instance);
+    return profile.detour().ticks(loopSteps, valueBytes);
+  }
+
+  private static long largestArgumentOf(Instance instance) {
+    long bytes = 0;
+    for (Data argument : instance.arguments()) {
+      bytes = Math.max(bytes, Weight.of(Value.of(argument)));
+    }
+    return bytes;
   }
 
   private static long spareBytesOf(Instance instance) {

@@ -13,6 +13,7 @@ import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Intents;
+import tollgate.machine.state.Reserves;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.state.Term.Placeholder.Subject;
@@ -105,6 +106,9 @@ final class Placeholders {
         long units = Weight.unitsOf(author.code().program()) + keepIntent(each);
         Subject subject = Subject.program(author.serial());
         deposits.add(new Placeholder(state.takeSerial(), subject, units), each.deposit());
+        if (!author.labels().isEmpty()) {
+          state.reserves().setWayOut(author.serial(), Reserves.WAY_OUT_UNITS);
+        }
       } else {
         deposits.refund(each.deposit());
       }
@@ -124,6 +128,9 @@ final class Placeholders {
   boolean refundNext(long timeMs) {
     Subject program = state.directory().takeReleased();
     Subject released = program != null ? program : state.directory().idKeptUntilBefore(timeMs);
+    if (program != null) {
+      state.reserves().setWayOut(program.id().w3(), 0);
+    }
     if (released != null) {
       remove(released);
     }
@@ -153,6 +160,11 @@ final class Placeholders {
     books
         .emptied(afterServices, purse -> held.applyAsLong(purse) + elsewhere.held(purse))
         .forEach(purse -> remove(Subject.purse(purse)));
+  }
+
+  /** Whether the program of the deployment that started last would stay, as things stand. */
+  boolean wouldLastStay() {
+    return state.wouldStore(started.getLast().author());
   }
 
   /** For runs that are never stored: refunds each program but those that would have stayed. */

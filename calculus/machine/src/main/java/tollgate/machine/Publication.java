@@ -42,6 +42,11 @@ public final class Publication {
     return name.owner().growth();
   }
 
+  /** Whether it can matter when a call arrives. An upgrade may bring a deadline at any time. */
+  public boolean mayHaveDeadlines() {
+    return type().isUpgradable() || name.owner().code().profile().hasDeadlines();
+  }
+
   Name name() {
     return name;
   }

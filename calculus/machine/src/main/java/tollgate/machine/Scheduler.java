@@ -76,6 +76,7 @@ final class Scheduler {
    * @param mayStop whether it stops once the cut is full
    */
   int start(List<Accepted> accepted, boolean mayStop, Workers workers) {
+    cut.ceiling().reserve(accepted);
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
     fireFirstTimers();
@@ -148,13 +149,13 @@ final class Scheduler {
         timers.position());
   }
 
-  /** Gives one run all that a dry run may take. It stops where an older run would have to move. */
-  void runAlone(Run run) {
-    worker.leaveOlderRunsAlone();
-    long end = slice.ticks() + budget.dryRunTicks();
+  /** Serves one run until the cut's ticks reach an end, or an older run would have to move. */
+  void runAlone(Run run, long end) {
+    worker.leaveOlderRunsAlone(true);
     for (boolean moved = true; moved && run.hasTasks() && slice.ticks() < end; ) {
       moved = worker.serve(run, end - slice.ticks(), false);
     }
+    worker.leaveOlderRunsAlone(false);
   }
 
   /**

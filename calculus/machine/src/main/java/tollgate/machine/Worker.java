@@ -63,8 +63,8 @@ final class Worker {
   }
 
   /** For a dry run, since a change to a run cannot be undone. */
-  void leaveOlderRunsAlone() {
-    oldestRunToMove = cut.firstSerial();
+  void leaveOlderRunsAlone(boolean leaves) {
+    oldestRunToMove = leaves ? cut.firstSerial() : 0;
   }
 
   /**
@@ -260,8 +260,9 @@ final class Worker {
     }
     slice.advance();
     Set<Hash> opened = fault == null ? cut.placeholders().pursesOpenedBy(activation) : Set.of();
-    if (fault == null && cut.deposits().isRationed()) {
-      long lackingUnits = Rehearsal.lackingUnits(activation, task.work());
+    if (fault == null) {
+      long lackingUnits =
+          cut.deposits().isRationed() ? Rehearsal.lackingUnits(activation, task.work()) : 0;
       if (lackingUnits == 0) {
         lackingUnits = cut.deposits().claim(activation, task.work(), opened.size());
       }

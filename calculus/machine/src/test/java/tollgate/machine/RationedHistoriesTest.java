@@ -231,7 +231,7 @@ class RationedHistoriesTest {
   /** The next cut on a copy, up to where the collector would begin. */
   private Map<Long, Term> termsWithoutCollecting(long height, long timeMs) {
     Map<Hash, byte[]> records = new HashMap<>(world.records);
-    State state = new State(Edition.NEWEST, RecordSource.of(records), 0);
+    State state = new State(world.edition, RecordSource.of(records), 0);
     state.begin();
     List<Accepted> accepted = world.pending();
     Scheduler scheduler =

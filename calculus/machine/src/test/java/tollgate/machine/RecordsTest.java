@@ -71,7 +71,7 @@ class RecordsTest {
 
     world.cutAt(world.timeMs + Leftovers.RETIRED_MEMORY_MS);
     assertThat(world.machine.hasRetired(Hash.ofText("deployment 0"))).isFalse();
-    assertThat(world.records).as("only the counters").hasSize(1);
+    assertThat(world.records).as("the counters, two labels and their count").hasSize(4);
   }
 
   /** The bound that release 0.3.0 met. */

@@ -36,7 +36,27 @@ final class World {
   private static final long CUT_MS = 10;
 
   /** Every address has a purse. */
-  static final Purses PURSES = _ -> Long.MAX_VALUE / 2;
+  /** With no merge to refuse anything, a small capacity is to ration room, and be no ceiling. */
+  private static final Elsewhere ENDLESS_ROOM =
+      new Elsewhere() {
+        @Override
+        public long keptBytes() {
+          return -Tariff.CAPACITY_BYTES_MAX;
+        }
+      };
+
+  static final Purses PURSES =
+      new Purses() {
+        @Override
+        public long balance(Hash address) {
+          return Long.MAX_VALUE / 2;
+        }
+
+        @Override
+        public Elsewhere elsewhere() {
+          return ENDLESS_ROOM;
+        }
+      };
 
   final Map<Hash, Long> balances = new TreeMap<>();
   final Map<Hash, byte[]> records = new TreeMap<>();
@@ -49,7 +69,7 @@ final class World {
   long timeMs;
   long reads;
 
-  private Edition edition;
+  Edition edition;
   private final Budget budget;
   private final List<Accepted> pending = new ArrayList<>();
   private final Map<Hash, Long> demands = new HashMap<>();

@@ -306,7 +306,7 @@ public final class ServiceCut {
   }
 
   /** What calls may still add before the ledger is at its capacity. */
-  long unitsLeft() {
+  public long unitsLeft() {
     long purseBytes = (long) opened.size() * (Tariff.UNIT_BYTES + Weight.PURSE_BYTES);
     return Math.max(0, (world.freeBytes() - purseBytes) / Tariff.UNIT_BYTES - change.keptUnits());
   }

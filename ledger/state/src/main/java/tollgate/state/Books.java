@@ -258,8 +258,12 @@ record Books(
 
   @Override
   public long keptBytes() {
-    return (machine.usage().keptUnits() + services.totals().keptUnits()) * Tariff.UNIT_BYTES
-        + store.purseCount() * Weight.PURSE_BYTES;
+    return machine.usage().keptUnits() * Tariff.UNIT_BYTES + bytesBesideMachine();
+  }
+
+  long bytesBesideMachine() {
+    return services.totals().keptUnits() * Tariff.UNIT_BYTES
+        + (store.purseCount() - machine.coveredPurses()) * Weight.PURSE_BYTES;
   }
 
   @Override

@@ -17,6 +17,7 @@ import tollgate.machine.KeptId;
 import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
+import tollgate.machine.WayOut;
 import tollgate.machine.edition.Gate;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
@@ -54,6 +55,7 @@ final class CutRun {
   private final Workers workers;
   private final Pricing pricing;
   private final DirectCalls direct;
+  private final Reservations room;
   private final Receipts writer;
 
   private final List<Dropped> dropped = new ArrayList<>();
@@ -80,6 +82,7 @@ final class CutRun {
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
+    this.room = new Reservations(books, pricing, direct, Candidate::id, cut.height(), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs(), direct, books.rules().edition());
     this.started = HashMap.newHashMap(entries);
   }
@@ -100,7 +103,7 @@ final class CutRun {
             delayed.size());
     List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
     AssetDraws draws = new AssetDraws(books.services().assets(), order);
-    CutStanding standing = new CutStanding(books, pricing, draws, cut.timeMs());
+    CutStanding standing = new CutStanding(books, pricing, draws, room, cut.timeMs());
     List<Ruling> rulings = draws.explained(Merge.judge(order, cut.timeMs(), standing));
     Outcome outcome = run(order, rulings, standing, entries.surplus());
 
@@ -145,6 +148,8 @@ final class CutRun {
     long priorTicks = Intake.ticksOf(order, accepted);
     end = direct.run(order, rulings.subList(0, end), priorTicks);
     direct.store(workers);
+    List<Ruling> kept = new ArrayList<>(rulings);
+    WayOut wayOut = room.confirm(order, kept.subList(0, end));
     List<Accepted> plain = new ArrayList<>(accepted);
     for (Post.Mail mail : direct.mail()) {
       plain.add(mail.deployment());
@@ -154,7 +159,7 @@ final class CutRun {
     int[] positions = new int[plain.size() + accepted + 1];
     for (int position = 0; position < end; position++) {
       Candidate candidate = order.get(position);
-      if (rulings.get(position) == Ruling.Plain.ACCEPT && !candidate.call().isDirect()) {
+      if (rulings.get(position) == Ruling.Plain.ACCEPT && !runsEarly(candidate)) {
         positions[plain.size()] = position;
         if (deadlines.haveComeFor(candidate, cut.timeMs())) {
           direct.backdate(candidate.id(), candidate.waited().sinceMs());
@@ -169,17 +174,17 @@ final class CutRun {
             .open(
                 cut.height(),
                 cut.timeMs(),
+                wayOut,
                 plain,
-                priorTicks + direct.ticks(),
+                priorTicks + direct.ticks() + room.ticks(),
                 direct.purses(),
                 workers);
-    List<Ruling> kept = new ArrayList<>(rulings);
     int judged = positions[open.started()];
     for (int position = 0; position < order.size(); position++) {
       boolean hasRun =
           position < end
-              && rulings.get(position) == Ruling.Plain.ACCEPT
-              && order.get(position).call().isDirect();
+              && kept.get(position) == Ruling.Plain.ACCEPT
+              && runsEarly(order.get(position));
       boolean isCopy =
           rulings.get(position) == Ruling.Plain.DUPLICATE && books.has(FinalQueue.BINDS);
       if (direct.wasPutOff(position) || (position >= judged && !hasRun && !isCopy)) {
@@ -301,6 +306,10 @@ final class CutRun {
 
   private void drop(Candidate.Origin origin, Dropped.Reason reason) {
     dropped.add(new Dropped(origin.lane(), origin.entry(), reason));
+  }
+
+  private boolean runsEarly(Candidate candidate) {
+    return candidate.call().isDirect() || room.isWayOut(candidate);
   }
 
   private boolean hasCarriedWork() {

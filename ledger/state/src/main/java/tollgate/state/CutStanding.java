@@ -15,6 +15,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
 import tollgate.machine.Publication;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Reserves;
 import tollgate.merge.LedgerView;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Import;
@@ -48,10 +49,12 @@ final class CutStanding implements LedgerView<Candidate> {
   private final Deadlines deadlines;
   private final ReservedRoom reserved;
   private final Map<Hash, Lack> lacks = new HashMap<>();
+  private final Reservations room;
   private int vacancies;
   private boolean heedsQueue = true;
 
-  CutStanding(Books books, Pricing pricing, AssetDraws draws, long timeMs) {
+  CutStanding(Books books, Pricing pricing, AssetDraws draws, Reservations room, long timeMs) {
+    this.room = room;
     this.draws = draws;
     this.pricing = pricing;
     this.books = books;
@@ -116,6 +119,11 @@ final class CutStanding implements LedgerView<Candidate> {
     if (typed != ACCEPT) {
       return typed;
     }
+    Refusal late =
+        books.has(LateCalls.ARE_REFUSED) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;
+    if (late != null) {
+      return refuse(late);
+    }
     Refusal full = pricing.refusalOf(candidate);
     if (full != null) {
       return refuse(full);
@@ -129,6 +137,10 @@ final class CutStanding implements LedgerView<Candidate> {
     }
     if (vacancies == 0) {
       return delayFor(Lack.TIME, candidate);
+    }
+    if (books.has(Reserves.ARE_KEPT)) {
+      Ruling ruling = room.examine(candidate);
+      return ruling == DELAY ? delayFor(Lack.ROOM, candidate) : ruling;
     }
     return reserved.leavesEnoughFor(candidate) ? ACCEPT : delayFor(Lack.ROOM, candidate);
   }
@@ -153,6 +165,7 @@ final class CutStanding implements LedgerView<Candidate> {
     vacancies -= candidate.call().isDirect() ? 0 : 1;
     openNames.onAccepted(candidate);
     reserved.onAccepted(candidate);
+    room.onAccepted(candidate);
   }
 
   private Ruling examineImport(int index, Candidate importer) {

@@ -79,7 +79,7 @@ final class DirectCalls implements Elsewhere {
     this.balances = pricing.balances();
     this.height = height;
     this.timeMs = timeMs;
-    this.post = new Post(books.machine(), pricing);
+    this.post = new Post(books, pricing);
     this.cut = books.services().begin(height, timeMs, new Before());
     this.isCold = books.keptBytes() > Cost.WARM_BYTES_MAX;
     this.fullTicks = books.rules().cutSize().fullTicks(isCold) / (pauses ? 2 : 1);
@@ -93,7 +93,7 @@ final class DirectCalls implements Elsewhere {
 
     @Override
     public @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
-      return post.whyNot(letter, earlier, ticks);
+      return post.whyNot(letter, earlier, cut.unitsLeft(), ticks);
     }
 
     @Override
@@ -118,7 +118,7 @@ final class DirectCalls implements Elsewhere {
 
     @Override
     public boolean hasLabel(Hash publisher, String label) {
-      return books.machine().programBehind(Directory.labelKey(publisher, label)).isPresent();
+      return books.machine().hasLabel(publisher, label);
     }
   }
 
@@ -289,6 +289,11 @@ final class DirectCalls implements Elsewhere {
   @Override
   public long awaitedSinceMs(long signer) {
     return books.queue().heldSinceMs(Deadlines.keyOf(signer));
+  }
+
+  @Override
+  public long keptBytes() {
+    return books.bytesBesideMachine();
   }
 
   @Override

@@ -40,7 +40,10 @@ final class DryRun {
             Candidate.Wait.none(timeMs - CutStanding.IMPORT_WAIT_MS_MAX),
             null);
     AssetDraws draws = new AssetDraws(books.services().assets(), List.of(impatient));
-    CutStanding standing = new CutStanding(books, pricing, draws, timeMs).ignoringQueue();
+    Reservations room =
+        new Reservations(
+            books, pricing, direct, it -> unusedId(it.call()), writer.height(), timeMs);
+    CutStanding standing = new CutStanding(books, pricing, draws, room, timeMs).ignoringQueue();
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
@@ -61,8 +64,10 @@ final class DryRun {
     }
     standing.onAccepted(impatient);
     Accepted accepted = impatient.accepted(unusedId(call), pricing.imports());
+    boolean isWayOut = room.isWayOut(impatient);
     return receipt(
-        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, direct.purses()));
+        impatient,
+        books.machine().dryRun(writer.height(), timeMs, accepted, isWayOut, direct.purses()));
   }
 
   private Receipt receipt(Candidate candidate, Progress progress) {

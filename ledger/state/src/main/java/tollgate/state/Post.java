@@ -21,6 +21,7 @@ import tollgate.machine.Machine;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
 import tollgate.machine.state.Cost;
+import tollgate.machine.state.Reserves;
 import tollgate.machine.value.Fault;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
@@ -37,19 +38,21 @@ final class Post {
 
   private final Machine machine;
   private final Pricing pricing;
+  private final boolean reserves;
   private final Map<Hash, List<Import>> importsBySender = new HashMap<>();
   private final Set<Name> loaded = new HashSet<>();
 
   /** Also of calls that aborted later. A letter that commits is the last to have its id. */
   private final Map<Hash, Mail> ready = new HashMap<>();
 
-  Post(Machine machine, Pricing pricing) {
-    this.machine = machine;
+  Post(Books books, Pricing pricing) {
+    this.machine = books.machine();
+    this.reserves = books.has(Reserves.ARE_KEPT);
     this.pricing = pricing;
   }
 
   /** As {@link tollgate.runtime.World#whyNot}. */
-  @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
+  @Nullable Fault whyNot(Letter letter, int earlier, long unitsLeft, LongConsumer ticks) {
     Import wanted = importOf(letter);
     Hash key = Imports.keyOf(wanted.name());
     if (loaded.add(wanted.name())) {
@@ -80,7 +83,9 @@ final class Post {
     Tariff tariff = machine.tariff();
     Deposit deposit = deposit(instance, found, letter.room());
     // What falls due has held its room since it was set.
-    if (sender == null
+    if (reserves) {
+      reserve(letter, unitsLeft);
+    } else if (sender == null
         && !Need.fits(
             instance, false, deposit, tariff.capacityBytes() - pricing.freeBytes(), tariff)) {
       return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
@@ -114,6 +119,16 @@ final class Post {
         .computeIfAbsent(
             letter.sender().id(), _ -> Decoder.whole(intent.array(), Intent::decode).imports())
         .get(letter.name());
+  }
+
+  /** A lack of room aborts the whole call, or strangers could choose the {@code else}. */
+  private void reserve(Letter letter, long unitsLeft) {
+    Mail earlier = ready.get(letter.id());
+    long units = letter.room() - (earlier == null ? 0 : earlier.deployment().deposit().units());
+    if (letter.cause() == Letter.Cause.CALL && units > unitsLeft) {
+      throw new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
+    }
+    pricing.setAside(units);
   }
 
   private Deposit deposit(Instance instance, Publication name, long units) {

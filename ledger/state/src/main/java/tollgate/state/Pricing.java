@@ -15,6 +15,7 @@ import tollgate.machine.KeptId;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Reserves;
 import tollgate.machine.value.Growth;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
@@ -34,7 +35,9 @@ final class Pricing {
   private final Imports imports;
   private final Tariff tariff;
   private final long usedBytes;
+  private final long reservedUnits;
   private final long timeMs;
+  private long setAsideUnits;
 
   Pricing(Books books, Workers workers, int deployments, long timeMs) {
     this.books = books;
@@ -42,13 +45,25 @@ final class Pricing {
     this.balances = new Balances(books.store(), workers, deployments);
     this.imports = new Imports(books.machine(), books.services(), deployments);
     this.tariff = books.machine().tariff();
-    // What is lent past the limit is cheap, so it must not crowd out those who pay.
+    // Rules that lend without end must not let that crowd out those who pay.
     long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
-    this.usedBytes = books.keptBytes() - Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
+    long lentBytes = Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
+    this.usedBytes = books.keptBytes() - (books.has(Reserves.ARE_KEPT) ? 0 : lentBytes);
+    this.reservedUnits = books.machine().reservedUnits();
   }
 
+  /** What is neither kept nor spoken for. */
   long freeBytes() {
-    return tariff.capacityBytes() - usedBytes;
+    return tariff.capacityBytes() - usedBytes - (reservedUnits + setAsideUnits) * Tariff.UNIT_BYTES;
+  }
+
+  /** Reserves room for a run that this cut is about to start. */
+  void setAside(long units) {
+    setAsideUnits += units;
+  }
+
+  long setAsideUnits() {
+    return setAsideUnits;
   }
 
   Balances balances() {
@@ -136,22 +151,30 @@ final class Pricing {
 
   /** Whether the ledger would take a candidate if it kept so many more units. */
   boolean fits(Candidate candidate, long moreUnits) {
-    boolean mayStay = candidate.need() != null && candidate.need().profile().mayStay();
     long units = Math.min(moreUnits, Tariff.units(tariff.capacityBytes()));
     long bytes = usedBytes + units * Tariff.UNIT_BYTES;
-    return Need.fits(candidate.call().instance(), mayStay, candidate.deposit(), bytes, tariff);
+    return Need.fits(
+        candidate.call().instance(), mayStay(candidate), candidate.deposit(), bytes, tariff);
+  }
+
+  static boolean mayStay(Candidate candidate) {
+    return candidate.need() != null && candidate.need().profile().mayStay();
   }
 
   /** Why the ledger is too full for a candidate, if it is. */
   @Nullable Refusal refusalOf(Candidate candidate) {
-    if (fits(candidate, 0)) {
-      return null;
-    }
+    return fits(candidate, 0) ? null : noRoomFor(candidate);
+  }
+
+  Refusal noRoomFor(Candidate candidate) {
     return new Refusal.NoRoom(
         "the "
             + candidate.deposit().units() * Tariff.UNIT_BYTES
             + " bytes that this could keep: it holds "
             + usedBytes
+            + (reservedUnits == 0
+                ? ""
+                : ", and has reserved " + reservedUnits * Tariff.UNIT_BYTES + ",")
             + " of its capacity of "
             + tariff.capacityBytes()
             + ", whose last sixteenth is for calls to open programs");

@@ -4,8 +4,8 @@ import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Gate;
 
 /**
- * The room of plain deployments that were accepted and have yet to use it. They run to their end
- * however full the ledger becomes, so the next must wait unless it fits beside them.
+ * What rules 7 have in place of {@link Reservations}. Plain deployments run to their end however
+ * full the ledger becomes, so the next must wait unless it fits beside those that were accepted.
  */
 final class ReservedRoom {
   private static final Gate COUNTS = Gate.since(7);

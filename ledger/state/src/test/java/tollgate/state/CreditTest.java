@@ -91,7 +91,8 @@ class CreditTest {
 
     assertThat(grown).isSortedAccordingTo(Comparator.reverseOrder());
     assertThat(grown.getFirst()).isLessThan(600 * LENT_BYTES_PER_SECOND / 3);
-    assertThat(unpaidBytes()).isGreaterThan(CAPACITY_BYTES);
+    assertThat(unpaidBytes())
+        .isBetween(CAPACITY_BYTES / 2 - (4 << 10), CAPACITY_BYTES / 2 + (64 << 10));
     assertThat(exchange.cut(exchange.auction("lot", 1000)).receipts())
         .filteredOn(receipt -> receipt.status().isFinal())
         .extracting(Receipt::status)

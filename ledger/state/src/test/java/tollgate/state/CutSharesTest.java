@@ -252,9 +252,6 @@ class CutSharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/growth-past-capacity.md",
-      withExceptions = AssertionError.class)
   void smallOnesLeaveALargeOneItsRoom() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
     List<CheckedCut.Entry> hoards = many(30, i -> hoard(i % 8, i == 0 ? 20 : 1));
@@ -265,7 +262,7 @@ class CutSharesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/growth-past-capacity.md",
+      value = "journal/bugs/plain-output-costs-no-steps.md",
       withExceptions = AssertionError.class)
   void longPlainOutputCostsMoreThanShort() {
     String print =
@@ -282,9 +279,6 @@ class CutSharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/growth-past-capacity.md",
-      withExceptions = AssertionError.class)
   void plainCallsThatDrawNothingDoNotEither() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
@@ -323,7 +317,7 @@ class CutSharesTest {
             till);
     story.call(1, "shop.order(draw(wallet, 7))", shop);
     exchange.cutOf(List.of(many(512, _ -> story.block(2, "shop.add()", shop))));
-    assertThat(exchange.ledger.keptBytes()).isGreaterThan(127 << 10);
+    assertThat(exchange.committedBytes()).isGreaterThan(127 << 10);
     exchange.runOut();
     assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
   }

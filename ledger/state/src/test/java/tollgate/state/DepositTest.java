@@ -234,7 +234,7 @@ class DepositTest {
     } while (exchange.fate(last).equals("EXECUTED"));
     assertThat(exchange.fate(last)).isEqualTo("no-room");
     assertThat(exchange.answer(last).movements().debits()).isEmpty();
-    assertThat(exchange.ledger.keptBytes()).isBetween(200L << 10, 240L << 10);
+    assertThat(exchange.committedBytes()).isBetween(200L << 10, 240L << 10);
 
     List<CheckedCut.Entry> old = new ArrayList<>();
     old.add(run(exchange.transfer(1, 2, 5)));

@@ -442,6 +442,12 @@ final class Exchange {
     return answer.refusal() == null ? answer.status().name() : answer.refusal().code();
   }
 
+  /** What the ledger keeps, and what it has reserved. */
+  long committedBytes() {
+    long reservedUnits = ((Books) ledger.engine()).machine().reservedUnits();
+    return ledger.keptBytes() + reservedUnits * Tariff.UNIT_BYTES;
+  }
+
   long money(int user) {
     return ledger.balance(wallet(user).address());
   }

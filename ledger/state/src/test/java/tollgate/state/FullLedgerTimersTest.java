@@ -107,7 +107,7 @@ class FullLedgerTimersTest {
   private void fill() {
     exchange.cutOf(
         List.of(Stream.generate(() -> story.block(2, "hoard.add()", hoard)).limit(512).toList()));
-    assertThat(exchange.ledger.keptBytes()).isGreaterThan(CAPACITY_BYTES - Tariff.UNIT_BYTES);
+    assertThat(Exchange.faults(story.call(2, "hoard.add()", hoard))).containsExactly("no-room");
   }
 
   /** Returns how many cuts the timers asked for. */

@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 
@@ -243,6 +244,7 @@ class HeldUpTest {
     assertThat(events).extracting(Effects.Event::value).containsExactly("\"added\"", "\"heard\"");
   }
 
+  /** Later rules refuse such a call, as {@link LateCallsTest} shows. */
   @Test
   void aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline() {
     String source =
@@ -252,7 +254,8 @@ class HeldUpTest {
           publish knock | contract knock() = { knocked!() } |
           for (<- knocked) { retire() } until deadline else { retire() }
         }""";
-    exchange = new Exchange(Budget.DEFAULT, 1L << 50).withoutChecks();
+    exchange =
+        new Exchange(Edition.RULES_7, Budget.DEFAULT, 1L << 50, Tariff.DEVELOPMENT).withoutChecks();
     CheckedCut.Entry gate = exchange.deploy(0, source, new Data.Int(exchange.nowMs + 200));
     send(gate);
     String slow =

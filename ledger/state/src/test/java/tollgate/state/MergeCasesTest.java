@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
@@ -173,8 +175,10 @@ class MergeCasesTest {
     assertThat(exchange.fate(bid)).isEqualTo("import-missing");
   }
 
+  /** Only rules 7 free a name, but what took one then may be there still. */
   @Test
   void aBidInFlightDoesNotReachOtherCodeUnderTheSameName() {
+    exchange = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
     CheckedCut.Entry original = exchange.auction("lot", 60);
     CheckedCut.Entry inFlight = exchange.bid(1, "lot", original, 70);
     exchange.cut(original);
@@ -188,6 +192,7 @@ class MergeCasesTest {
                 .orElseThrow()
                 .deployment())
         .isEqualTo(impostor.authorized().id());
+    exchange.switchRules();
     exchange.cut(inFlight);
     assertThat(exchange.fate(inFlight)).isEqualTo("import-retired");
     assertThat(exchange.money(1)).isEqualTo(MONEY);

@@ -10,6 +10,8 @@ import tollgate.protocol.Genesis;
 import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
+import tollgate.state.Rulebook;
+import tollgate.state.store.Storage;
 
 /** A ledger in memory with development purses, and a clock that the test moves. */
 public final class Desk {
@@ -17,8 +19,16 @@ public final class Desk {
   public static final long START_MS = 1_800_000_000_000L;
   public static final int PURSES = 400;
 
-  private final Ledger ledger = Ledger.create(Genesis.forDevelopment(PURSES));
+  private final Ledger ledger;
   private long nowMs = START_MS;
+
+  public Desk() {
+    this(Rulebook.CURRENT);
+  }
+
+  public Desk(Rulebook rules) {
+    ledger = Ledger.create(Genesis.forDevelopment(PURSES), rules, Storage.MEMORY);
+  }
 
   public Ledger ledger() {
     return ledger;

@@ -14,13 +14,12 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Op;
+import tollgate.machine.value.Detour;
 import tollgate.machine.value.Value;
 
 /** Hashes and signature checks. A malformed key or signature does not verify, and is no fault. */
 public final class Cryptography {
   private static final int HASH_TICKS = 64;
-  private static final int ED25519_TICKS = 6_000;
-  private static final int SECP256K1_TICKS = 24_000;
   private static final int DIGEST_BITS = 256;
 
   /** The longest DER signature on a 256-bit curve. Longer input never reaches the parser. */
@@ -49,7 +48,7 @@ public final class Cryptography {
     byte[] data = Operands.blob(dataSignatureAndKey[0]);
     byte[] signature = Operands.blob(dataSignatureAndKey[1]);
     byte[] key = Operands.blob(dataSignatureAndKey[2]);
-    meter.charge(op == Op.VERIFY_SECP256K1 ? SECP256K1_TICKS : ED25519_TICKS + data.length / 2);
+    meter.charge(Detour.checkTicksOf(op) + (op == Op.VERIFY_SECP256K1 ? 0 : data.length / 2));
     return verifies(op, data, signature, key);
   }
 

@@ -68,6 +68,16 @@ public final class Directory {
     return terms.placeholder(subject);
   }
 
+  /** Counts one more label as kept with no deposit, unless so many are already. */
+  public boolean countFreeLabel(long countMax) {
+    Table table = pager.table(Pager.FREE_LABELS);
+    long count = table.get(Part.SOLE.first()) instanceof Long known ? known : 0;
+    if (count < countMax) {
+      table.file(Part.SOLE.first(), count + 1, true);
+    }
+    return count < countMax;
+  }
+
   /** Queues a deployment whose program is no longer stored, and whose deposit must go home. */
   public void noteReleased(long author) {
     pager.table(Pager.RELEASED).file(Part.KEPT.at(author), 0, true);

@@ -40,6 +40,8 @@ final class Pager {
   static final long SHELVED_PAYERS = -10;
   static final long IMPORTERS = -11;
   static final long MIDWAY = -12;
+  static final long FREE_LABELS = -13;
+  static final long WAYS_OUT = -14;
 
   static final String TOO_MUCH = "one activation may not read so much of the state";
 

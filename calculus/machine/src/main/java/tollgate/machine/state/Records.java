@@ -33,7 +33,8 @@ final class Records {
     RETIRED,
     WORK,
     HELD_JOURNAL,
-    INTENT;
+    INTENT,
+    KEPT_LABEL;
 
     /** No digest has so many zero bits, and the store hashes every key again. */
     Hash key(long number) {

@@ -41,6 +41,7 @@ public final class State {
   private final Importers importers;
   private final Held held;
   private final Storage storage;
+  private final Reserves reserves;
 
   /** The terms since the last commit. Those from an index on have yet to have their names filed. */
   private List<Stored> added = new ArrayList<>();
@@ -65,6 +66,7 @@ public final class State {
     importers = new Importers(pager);
     held = new Held(pager, records, tally);
     storage = new Storage(edition, terms, tally);
+    reserves = new Reserves(edition, pager, tally);
     countersRecord = records.get(COUNTERS_KEY);
     readCounters();
     held.restore();
@@ -95,6 +97,10 @@ public final class State {
 
   public Storage storage() {
     return storage;
+  }
+
+  public Reserves reserves() {
+    return reserves;
   }
 
   public References references() {
@@ -227,9 +233,16 @@ public final class State {
   /** Begins a cut or a dry run. */
   public void begin() {
     pager.begin(nextSerial);
+    reserves.begin(nextSerial);
     tally.ticks = 0;
     tally.pagesUsed = 0;
     tally.bulkBytes = 0;
+  }
+
+  /** Goes on with a cut that has changed nothing yet, after a dry run in its midst. */
+  public void resume(long ticks) {
+    begin();
+    tally.ticks = ticks;
   }
 
   public void add(Term term) {

@@ -24,6 +24,12 @@ final class Tally {
 
   long shelvedTasks;
 
+  /** The first serial that {@link Reserves} count. They are stored only once there is one. */
+  long firstReserving;
+
+  long reservedUnits;
+  long coveredPurses;
+
   // Not stored.
   long ticks;
   long pagesUsed;
@@ -42,6 +48,9 @@ final class Tally {
     journalsKept = in.nat();
     shelvedRuns = in.remaining() > 0 ? in.nat() : 0;
     shelvedTasks = shelvedRuns > 0 ? in.nat() : 0;
+    firstReserving = in.remaining() > 0 ? in.nat() : 0;
+    reservedUnits = firstReserving > 0 ? in.nat() : 0;
+    coveredPurses = firstReserving > 0 ? in.nat() : 0;
   }
 
   Encoder write(Encoder out) {
@@ -51,6 +60,11 @@ final class Tally {
         .nat(tablesWithWork)
         .nat(nextJournal)
         .nat(journalsKept);
-    return shelvedRuns > 0 ? out.nat(shelvedRuns).nat(shelvedTasks) : out;
+    if (shelvedRuns > 0) {
+      out.nat(shelvedRuns).nat(shelvedTasks);
+    } else if (firstReserving > 0) {
+      out.nat(0);
+    }
+    return firstReserving > 0 ? out.nat(firstReserving).nat(reservedUnits).nat(coveredPurses) : out;
   }
 }

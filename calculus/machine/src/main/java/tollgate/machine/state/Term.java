@@ -142,7 +142,9 @@ public sealed interface Term
       /** Deposits of rules 3, which go home in the next cut. */
       OWED,
       /** The id of a deployment with a long window. */
-      ID
+      ID,
+      /** A label whose program has retired. */
+      LABEL
     }
 
     /** A program goes by the serial of its deployment, and a purse by its address. */
@@ -156,6 +158,10 @@ public sealed interface Term
       /** Ids go by when they can be forgotten, and then by their first 24 bytes. */
       public static Subject id(Hash id, long untilMs) {
         return new Subject(Kind.ID, new Hash(untilMs, id.w0(), id.w1(), id.w2()));
+      }
+
+      public static Subject label(Hash labelKey) {
+        return new Subject(Kind.LABEL, labelKey);
       }
 
       public static Subject purse(Hash address) {

@@ -89,6 +89,7 @@ final class Terms {
     return switch (subject.kind()) {
       case PROGRAM -> pager.table(subject.id().w3());
       case PURSE -> pager.table(Family.PURSE.key(subject.id()));
+      case LABEL -> pager.table(Family.KEPT_LABEL.key(subject.id()));
       case OWED -> pager.table(Pager.SUSPECTS);
       case ID -> pager.table(Pager.KEPT_IDS);
     };

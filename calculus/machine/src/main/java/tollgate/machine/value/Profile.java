@@ -12,6 +12,8 @@ import java.util.BitSet;
  * @param mayStay whether a term could refer to its code or its names, and so keep the program
  * @param isIsolated whether it meets no other deployment and keeps nothing: it uses only consoles
  *     and its own new names, which it gives to no one, and neither sets a time nor retires
+ * @param hasDeadlines whether it sets a timer, or an {@code until} other than {@code now()}
+ * @param detour what its own code may do before it sends to an import
  */
 public record Profile(
     long rootBytes,
@@ -19,4 +21,6 @@ public record Profile(
     Growth growth,
     BitSet payees,
     boolean mayStay,
-    boolean isIsolated) {}
+    boolean isIsolated,
+    boolean hasDeadlines,
+    Detour detour) {}

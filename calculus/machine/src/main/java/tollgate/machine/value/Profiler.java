@@ -74,11 +74,20 @@ final class Profiler {
   private final Code code;
   private final BitSet payees = new BitSet();
   private final int firstImportSlot;
+  private final int endImportSlot;
   private Growth growth = Growth.NONE;
   private long valueBytes;
   private boolean mayStay;
   private boolean looksUp;
   private boolean reachesOut;
+  private boolean hasDeadlines;
+  private boolean passesAnImportOn;
+  private boolean mayLoop;
+  private boolean funds;
+  private long checkTicks;
+  private long largeUses;
+  private long rootCheckTicks;
+  private long rootLargeUses;
   private boolean isInRoot = true;
 
   /** For each slot of the body in hand, the bits of its value: none if that is small. */
@@ -87,6 +96,7 @@ final class Profiler {
   private Profiler(Code code, Header header) {
     this.code = code;
     firstImportSlot = header.inputs() + header.purses().size();
+    endImportSlot = firstImportSlot + header.imports().size();
     for (int slot = 0; slot < header.parameters().size(); slot++) {
       frame[slot] = bitOf(slot, header.parameters().get(slot).sort());
     }
@@ -112,7 +122,31 @@ final class Profiler {
         profiler.growth.or(new Growth(leastRate, 0, profiler.valueBytes)),
         profiler.payees,
         profiler.mayStay,
-        !profiler.reachesOut);
+        !profiler.reachesOut,
+        profiler.hasDeadlines,
+        profiler.detour());
+  }
+
+  private Detour detour() {
+    if (!passesAnImportOn) {
+      return new Detour(Detour.Loop.NONE, rootCheckTicks, rootLargeUses);
+    }
+    Detour.Loop loop = funds ? Detour.Loop.FUNDED : Detour.Loop.PROVED;
+    return new Detour(mayLoop ? loop : Detour.Loop.NONE, checkTicks, largeUses);
+  }
+
+  private void noteWork(long ticks, int uses) {
+    checkTicks += ticks;
+    largeUses += uses;
+    rootCheckTicks += isInRoot ? ticks : 0;
+    rootLargeUses += isInRoot ? uses : 0;
+  }
+
+  private boolean isImport(Expr expr) {
+    return isInRoot
+        && expr instanceof Expr.Var(int slot)
+        && slot >= firstImportSlot
+        && slot < endImportSlot;
   }
 
   private Cost cost(Proc proc) {
@@ -133,8 +167,12 @@ final class Profiler {
       case Proc.Receive receive -> cost(receive);
       case Proc.If it -> branch(it.condition()).and(cost(it.then()).or(cost(it.otherwise())));
       case Proc.Match match -> cost(match);
-      case Proc.Eval eval -> term(kept(eval.code()));
+      case Proc.Eval eval -> {
+        mayLoop = true;
+        yield term(kept(eval.code()));
+      }
       case Proc.Fund fund -> {
+        funds = true;
         Cost start = term(captured(fund.body()));
         enter(fund.body(), List.of(), false, null);
         yield start.or(cost(fund.otherwise()));
@@ -166,13 +204,17 @@ final class Profiler {
             && send.channel() instanceof Expr.Apply(_, Op op, _)
             && (op == Op.STDOUT || op == Op.STDERR);
     reachesOut |= !prints && (send.timeMs() != null || !code.flow().isOnNewName(send));
-    return kept(send.channel())
-        .unkept()
-        .and(prints ? Cost.STEP.and(fields.unkept()) : term(fields));
+    hasDeadlines |= send.timeMs() != null;
+    Cost channel = isImport(send.channel()) ? Cost.NONE : kept(send.channel()).unkept();
+    return channel.and(prints ? Cost.STEP.and(fields.unkept()) : term(fields));
   }
 
   private Cost cost(Proc.Receive receive) {
     reachesOut |= receive.deadline() != null || !code.flow().site(receive).isOnNewNames();
+    mayLoop |= receive.persistent();
+    hasDeadlines |=
+        receive.deadline() != null
+            && !(receive.deadline().timeMs() instanceof Expr.Apply(_, Op op, _) && op == Op.NOW);
     Cost parked = term(captured(receive.body()));
     for (Proc.Bind bind : receive.binds()) {
       parked = parked.and(kept(bind.channel()).unkept());
@@ -242,8 +284,12 @@ final class Profiler {
 
   /** What it adds to keep the value of an expression. */
   private Cost kept(Expr expr) {
+    passesAnImportOn |= isImport(expr);
     return switch (expr) {
-      case Expr.Var(int slot) -> new Cost(SMALL_BYTES, 0, 0, frame[slot], frame[slot]);
+      case Expr.Var(int slot) -> {
+        noteWork(0, frame[slot] == 0 ? 0 : 1);
+        yield new Cost(SMALL_BYTES, 0, 0, frame[slot], frame[slot]);
+      }
       case Expr.Const(Data literal) -> {
         long bytes = Weight.of(code.constant(literal));
         valueBytes = Math.max(valueBytes, bytes);
@@ -268,6 +314,7 @@ final class Profiler {
       holdsOneTwice |= (all.whole() & next.whole()) != 0;
       all = all.and(next);
     }
+    noteWork(Detour.checkTicksOf(op), 0);
     looksUp |= op == Op.LOOKUP;
     reachesOut |= op == Op.LOOKUP || op == Op.REGISTER || op == Op.VIEW;
     return switch (op) {

@@ -18,8 +18,16 @@ import tollgate.protocol.Window;
 
 /** The examples' users, on a ledger in memory. A user's wallet pays for no fuel. */
 final class Exchange {
-  private final Desk desk = new Desk();
+  private final Desk desk;
   private long nonce;
+
+  Exchange() {
+    this(new Desk());
+  }
+
+  Exchange(Desk desk) {
+    this.desk = desk;
+  }
 
   static Purse wallet(int user) {
     return DevelopmentPurses.purse(user, 1);

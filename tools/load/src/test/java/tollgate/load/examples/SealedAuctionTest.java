@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
+import tollgate.load.Desk;
 import tollgate.load.workload.Example;
 import tollgate.load.workload.Invocation;
 import tollgate.protocol.DevelopmentPurses;
@@ -23,6 +25,7 @@ import tollgate.protocol.Receipt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.state.Rulebook;
 
 class SealedAuctionTest {
   private static final int SELLER = 0;
@@ -30,7 +33,7 @@ class SealedAuctionTest {
   private static final int BOB = 2;
   private static final int CAT = 3;
 
-  private final Exchange exchange = new Exchange();
+  private Exchange exchange = new Exchange();
   private Receipt auction = open("7", 5_000, 65_000);
 
   private Receipt open(String lot, long revealInMs, long closeInMs) {
@@ -116,9 +119,11 @@ class SealedAuctionTest {
     exchange.assertNothingLeftOf(auction);
   }
 
-  @Test
-  void aBidThatIsOpenedAsTheAuctionClosesStillForfeits() throws IOException {
-    exchange.after(70_000);
+  /** Rules 8 refuse these loops, so only rules 7 let the opening be so slow. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aBidThatIsOpenedAsTheAuctionClosesStillForfeits(int rules) throws IOException {
+    exchange = new Exchange(new Desk(Rulebook.from(rules, Tariff.DEVELOPMENT)));
     long closeMs = exchange.inMs(120_000);
     auction = open("7", 60_000, 120_000);
     exchange.run(looping(20_000, "commit!(\"%s\".hexToBytes(), one)".formatted("00".repeat(32))));

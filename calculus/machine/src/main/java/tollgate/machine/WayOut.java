@@ -1,0 +1,77 @@
+package tollgate.machine;
+
+import java.util.Map;
+import tollgate.machine.state.Intents;
+import tollgate.machine.state.Reserves;
+import tollgate.machine.state.Run;
+import tollgate.machine.state.State;
+import tollgate.machine.state.Task;
+import tollgate.machine.value.Weight;
+
+/**
+ * A call whose estimate does not fit a full ledger, but which may be the one that closes a contract
+ * or claims from it. It is {@linkplain Machine#tryOut tried}, and judged by what it really keeps.
+ * It then runs before all else in its cut, so that it does just the same.
+ *
+ * @param freeUnits what it may keep besides the {@linkplain Reserves#WAY_OUT_UNITS reserve} of a
+ *     contract that it imports
+ */
+public record WayOut(Accepted call, long freeUnits) {
+  /** One that takes longer is judged by what it keeps then, and has no room of its own after it. */
+  private static final int SLICES = 4;
+
+  /** How a trial went. */
+  public enum Verdict {
+    FITS,
+    KEEPS_TOO_MUCH,
+    /** An earlier run has to go first. */
+    HELD_UP
+  }
+
+  /**
+   * @param units how much of the free room it takes
+   */
+  public record Trial(Verdict verdict, long units, long ticks) {}
+
+  Trial run(CutContext cut, Scheduler scheduler, Budget budget) {
+    State state = cut.state();
+    Deposits deposits = cut.deposits();
+    long startTicks = cut.slice().ticks();
+    Run run = Launcher.launch(call, cut);
+    long before = deposits.usage().keptUnits();
+    long endTicks = cut.slice().ticks() + SLICES * budget.sliceTicks();
+    Map<Long, Long> byAuthor =
+        deposits.growthByAuthor(
+            () -> cut.ceiling().liftFor(() -> scheduler.runAlone(run, endTicks)));
+    long ticks = cut.slice().ticks() - startTicks;
+    long kept = deposits.usage().keptUnits() - before;
+    kept += state.newTasks().stream().mapToLong(Task::units).sum();
+    if (run.hasTasks()) {
+      if (cut.slice().ticks() < endTicks && !cut.slice().isCutShort()) {
+        return new Trial(Verdict.HELD_UP, 0, ticks);
+      }
+      deposits.giveUpOwn(run);
+      cut.expectedCalls().note(run, call.imports());
+    }
+    if (cut.placeholders().wouldLastStay()) {
+      kept += Weight.unitsOf(call.instance().program());
+      kept += Intents.unitsOf(call.intent().get().length());
+    }
+    boolean fits = kept <= freeUnits || takeFromAContract(kept - freeUnits, byAuthor, state);
+    return new Trial(
+        fits ? Verdict.FITS : Verdict.KEEPS_TOO_MUCH, Math.clamp(kept, 0, freeUnits), ticks);
+  }
+
+  /** Only what a contract's own code adds counts, or any importer could use its way out up. */
+  private boolean takeFromAContract(long units, Map<Long, Long> byAuthor, State state) {
+    for (Publication imported : call.imports()) {
+      long author = imported.author().serial();
+      long left = state.reserves().wayOutOf(author);
+      if (units <= Math.min(left, byAuthor.getOrDefault(author, 0L))) {
+        state.reserves().setWayOut(author, left - units);
+        return true;
+      }
+    }
+    return false;
+  }
+}

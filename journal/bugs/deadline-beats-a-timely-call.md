@@ -1,0 +1,18 @@
+# A stranger's empty call let a deadline beat a timely one
+
+- Ids: `deadline-beats-a-timely-call`
+- Status: fixed
+- Found by: a model tester, on 0.7.0
+- Test: [`LateCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java)
+
+**Seen.** A call that counted down 300,000 turns before it confirmed a delivery was accepted a second before the deadline. A stranger's empty call came just after it, and the carrier lost 5,000.
+
+**Cause.** A long run holds the deadlines of its imports only until a later call comes, since [anything that waits for it, anyone can make wait](deadline-beats-endless-call.md).
+
+**Fix (rules 8).** The merge decides. A run that reaches the contract within one slice was always sure of its place. One whose own code could take longer is refused at no charge, if an import has deadlines or is upgradable.
+The estimate is made from the program's bytes, so it covers what older releases built. It counts the proved steps of loops, or all the tokens that funding slots could burn, signature checks, and each use of the largest argument.
+The refusal is `no-room`, with a text that says what to write, because clients of 0.7.0 can read no new code.
+
+**What failed.** The first version counted only loops. Six `secp256k1Verify` checks in a row also outlast a slice.
+
+**Left.** The estimate does not see work in another contract on the way, or on large values that the call builds or is sent.

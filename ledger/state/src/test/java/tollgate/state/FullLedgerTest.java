@@ -1,0 +1,221 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
+import tollgate.protocol.Receipt;
+import tollgate.state.ServiceStory.Published;
+
+/** The capacity holds after every cut, and what is open can still finish. */
+class FullLedgerTest {
+  private static final long CAPACITY_BYTES = 128 << 10;
+
+  private static final String LOG =
+      """
+      new log, lines in {
+        publish log |
+        contract log(@line: String) = {
+          if (line != "") { lines!(line) } else { for (_ <= lines) { Nil } | retire() }
+        }
+      }""";
+
+  /** It must store the first vote. */
+  private static final String SAFE =
+      """
+      param to: Address
+      new vote, votes in {
+        publish vote | contract vote(@n: Nat) = { if (n > 0) { votes!(n) } } |
+        let @pot <- draw(payer, 500) in
+        for (_ <- votes & _ <- votes) { deposit(pot, to) | retire() }
+      }""";
+
+  private static final String HOG =
+      """
+      new go in {
+        contract go(@n: Nat) = { if (n > 0) { @n!(n) | go!(n - 1) } } |
+        let @fuel <- draw(payer, 90000) in {% go!(5000) %}[fuel] else { Nil }
+      }""";
+
+  private Exchange exchange =
+      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, CAPACITY_BYTES));
+  private ServiceStory story = new ServiceStory(exchange);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300, 30_000})
+  void callsThatDrawNothingStopAtTheCapacityAndOneThatClosesStillRuns(int lineBytes) {
+    Published log = story.deployPlain("log", LOG);
+    long before = exchange.ledger.keptBytes();
+    List<CheckedCut.Entry> lines =
+        many(lineBytes > 1_000 ? 40 : 300, i -> line(i % 8, log, "x".repeat(lineBytes)));
+    run(lines);
+    assertThat(lines).map(exchange::fate).containsOnly("EXECUTED", "no-room");
+    fill(log);
+
+    CheckedCut.Entry close = line(1, log, "");
+    assertThat(exchange.dryRun(close).status()).isEqualTo(Receipt.Status.EXECUTED);
+    run(List.of(close));
+    exchange.runOut();
+
+    assertThat(exchange.fate(close)).isEqualTo("EXECUTED");
+    assertThat(exchange.ledger.keptBytes()).isLessThan(before);
+    assertThat(exchange.committedBytes()).isEqualTo(exchange.ledger.keptBytes());
+  }
+
+  @Test
+  void soDoesOneThatTakesManySlicesToClose() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 2 << 20));
+    story = new ServiceStory(exchange);
+    Published log = story.deployPlain("log", LOG);
+    for (int cut = 0; cut < 42; cut++) {
+      run(many(100, i -> line(i % 8, log, "x")));
+    }
+    fill(log);
+    run(List.of(line(1, log, "")));
+    exchange.runOut();
+
+    assertThat(exchange.ledger.keptBytes()).isLessThan(4 << 10);
+  }
+
+  @Test
+  void aStrangerWhoFillsTheLedgerLocksNoSafe() {
+    CheckedCut.Entry safe = exchange.deploy(0, SAFE, Exchange.address(Exchange.wallet(5)));
+    run(List.of(safe));
+    fill(story.deployPlain("log", LOG));
+    String squat = "import vote\nvote!(0) | @\"junk\"!(1)";
+    List<CheckedCut.Entry> squats = many(8, i -> exchange.callOf(i, squat, safe, "vote"));
+    run(squats);
+    assertThat(squats).map(exchange::fate).containsOnly("no-room");
+
+    run(many(2, i -> exchange.callOf(i, "import vote\nvote!(1)", safe, "vote")));
+
+    assertThat(exchange.money(5)).isEqualTo(MONEY + 500);
+  }
+
+  @Test
+  void aRunThatOutgrowsItsDepositWaitsAtTheCapacityAndLeavesATimerItsRoom() {
+    String timer =
+        """
+        param to: Address
+        new ring in {
+          ring!() at now() + 20000 | let @pot <- draw(payer, 7) in
+          for (<- ring) { deposit(pot, to) | @"a"!(1) | @"b"!(2) | @"c"!(3) | @"d"!(4) }
+        }""";
+    cut(List.of(exchange.deploy(0, timer, Exchange.address(Exchange.wallet(5)))));
+    Published log = story.deployPlain("log", LOG);
+    cut(many(4, i -> exchange.deploy(i, HOG)));
+    for (int cuts = 0; cuts < 30; cuts++) {
+      exchange.nowMs += 1_000;
+      cut(List.of(line(7, log, "x".repeat(cuts < 15 ? 2_000 : 1))));
+    }
+
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan(CAPACITY_BYTES * 9 / 10);
+    assertThat(exchange.money(5)).isEqualTo(MONEY + 7);
+  }
+
+  @Test
+  void aPayoutReservesAllThatItsPursesTake() {
+    String payout =
+        """
+        param salt: Nat
+        new go, hash(`rho:crypto:sha256Hash`) in {
+          contract go(@n: Nat, @s: Stack) = { if (n > 0) { new k in { hash!((salt, n).toByteArray(), *k) |
+            for (@to <- k) { split s at 1 into one, rest { deposit(one, to) | go!(n - 1, rest) } else { Nil } } } } } |
+          let @fuel <- draw(payer, 50000) in { let @pot <- draw(payer, 600) in {% go!(600, pot) %}[fuel] else { Nil } }
+        }""";
+    cut(List.of(exchange.deploy(1, payout, new Data.Int(0))));
+    IntStream.range(0, 40).forEach(_ -> cut(List.of()));
+
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan(CAPACITY_BYTES * 9 / 10);
+  }
+
+  @Test
+  void servicesAndTheirMessagesShareTheRoomWithPlainCalls() {
+    Published log = story.deployPlain("log", LOG);
+    Published shop =
+        story.deploy(
+            "shop",
+            """
+            ends never {
+              cell last: Nat
+              table notes: Nat -> Nat
+              method add() { last += 1; notes.put(last, 0) }
+              method tell() { log!("sold") else abort "no log" }
+            }
+            """,
+            log);
+    for (int round = 0; round < 8; round++) {
+      run(
+          many(
+              120,
+              i ->
+                  i % 3 == 0
+                      ? line(i % 8, log, "x")
+                      : story.block(i % 8, i % 3 == 1 ? "shop.add()" : "shop.tell()", shop)));
+    }
+
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan(CAPACITY_BYTES * 9 / 10);
+  }
+
+  @Test
+  void aLedgerThatRules7OverfilledTakesNoMoreAndCanBeEmptied() {
+    Tariff tariff = new Tariff(1, CAPACITY_BYTES);
+    exchange = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, tariff);
+    story = new ServiceStory(exchange);
+    Published log = story.deployPlain("log", LOG);
+    exchange.cutOf(List.of(many(8, i -> line(i, log, "x".repeat(30_000)))));
+    exchange.settle();
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan(CAPACITY_BYTES);
+    exchange.switchRules();
+
+    List<CheckedCut.Entry> calls = List.of(line(1, log, "x"), line(1, log, ""));
+    calls.forEach(exchange::cut);
+    exchange.runOut();
+
+    assertThat(calls).map(exchange::fate).containsExactly("no-room", "EXECUTED");
+    assertThat(exchange.ledger.keptBytes()).isLessThan(4 << 10);
+  }
+
+  private CheckedCut.Entry line(int user, Published log, String text) {
+    String source = "param line: String\nimport log\nlog!(line)";
+    return exchange.callOf(user, source, log.entry(), "log", new Data.Text(text));
+  }
+
+  /** Adds lines until even the shortest is refused. */
+  private void fill(Published log) {
+    for (int bytes : new int[] {10_000, 1_000, 1}) {
+      CheckedCut.Entry last;
+      do {
+        last = line(7, log, "x".repeat(bytes));
+        run(List.of(last));
+      } while (exchange.fate(last).equals("EXECUTED"));
+    }
+  }
+
+  private void run(List<CheckedCut.Entry> entries) {
+    cut(entries);
+    for (int cuts = 0; !entries.stream().allMatch(exchange::isAnswered); cuts++) {
+      assertThat(cuts).isLessThan(500);
+      cut(List.of());
+    }
+  }
+
+  private void cut(List<CheckedCut.Entry> entries) {
+    exchange.cutOf(List.of(entries));
+    StorageUse use = exchange.ledger.storageUse().orElseThrow();
+    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(use.tariff().capacityBytes());
+  }
+
+  private static <T> List<T> many(int count, IntFunction<T> each) {
+    return IntStream.range(0, count).mapToObj(each).toList();
+  }
+}
