@@ -209,6 +209,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [A stranger ended a standing payment by filling the ledger](full-ledger-ends-a-standing-payment.md) | `full-ledger-ends-a-standing-payment` | [`FullLedgerTimersTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTimersTest.java) |
 | [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
+| [The audit takes a queued receipt for a run](audit-takes-queued-for-run.md) | none | [`ServicesAuditTest.aReceiptThatOnlySaysQueuedIsNoPartOfTheRun`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
 | [Final deployments are deleted after two minutes, with room to spare](final-deployments-are-deleted.md) | none | [`LastCopyTest.aLateArchiveGetsEveryCutWhoseReceiptsAreKept`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [The explorer cuts a term's amount short, and hides upgrades](explorer-hides-terms.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |

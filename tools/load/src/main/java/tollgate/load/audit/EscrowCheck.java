@@ -66,7 +66,7 @@ final class EscrowCheck implements Check {
   @Override
   public void onCut(Witness.Cut cut) {
     timeMs = cut.checkpoint().timeMs();
-    for (Receipt receipt : cut.receipts()) {
+    for (Receipt receipt : cut.outcomes()) {
       if (receipt.refusal() != null) {
         refused.put(receipt.id(), true);
         continue;

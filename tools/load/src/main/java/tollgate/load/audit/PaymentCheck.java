@@ -52,7 +52,7 @@ final class PaymentCheck implements Check {
   @Override
   public void onCut(Witness.Cut cut) {
     timeMs = cut.checkpoint().timeMs();
-    for (Receipt receipt : cut.receipts()) {
+    for (Receipt receipt : cut.outcomes()) {
       boolean ran = receipt.refusal() == null && receipt.status() != Receipt.Status.FOLLOW_UP;
       Line.Sent sent = subject.sent(receipt.id());
       Owed owing = owed.get(receipt.id());

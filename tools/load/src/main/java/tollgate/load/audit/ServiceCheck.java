@@ -48,7 +48,7 @@ final class ServiceCheck implements Check {
 
   @Override
   public void onCut(Witness.Cut cut) {
-    for (Receipt receipt : cut.receipts()) {
+    for (Receipt receipt : cut.outcomes()) {
       if (receipt.refusal() == null) {
         Line.Sent sent = subject.sent(receipt.id());
         take(receipt, sent == null ? null : sent.planned().action());

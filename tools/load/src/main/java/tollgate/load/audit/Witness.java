@@ -47,6 +47,11 @@ public interface Witness {
   }
 
   record Cut(Checkpoint checkpoint, List<Receipt> receipts) {
+    /** Without those that only say that a deployment is queued. */
+    List<Receipt> outcomes() {
+      return receipts.stream().filter(it -> !it.isQueued()).toList();
+    }
+
     public long height() {
       return checkpoint.height();
     }

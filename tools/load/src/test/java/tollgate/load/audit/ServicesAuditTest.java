@@ -27,10 +27,14 @@ import tollgate.load.plan.Shape;
 import tollgate.load.record.Share;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Charge;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Surcharge;
 
 /** The workload as services: its true history is clean, and each planted fault is caught. */
 class ServicesAuditTest {
@@ -54,6 +58,39 @@ class ServicesAuditTest {
         .containsKeys("aborts", "serviceFollowUps", "auctions", "lanes", "payments")
         .doesNotContainKey("stillOpen");
     assertThat(TRUE.cuts().getLast().checkpoint().supply().held()).isZero();
+  }
+
+  @Test
+  void aReceiptThatOnlySaysQueuedIsNoPartOfTheRun() throws IOException {
+    List<Receipt> later = TRUE.cuts().get(20).receipts();
+    Rehearsed waited =
+        TRUE.changing(
+            19,
+            cut -> {
+              Stream<Receipt> queued =
+                  later.stream().filter(it -> it.status().isFinal()).map(it -> queued(it, cut));
+              return new Witness.Cut(
+                  cut.checkpoint(), Stream.concat(cut.receipts().stream(), queued).toList());
+            });
+
+    assertThat(waited.receipts().filter(Receipt::isQueued)).hasSizeGreaterThan(10);
+    assertThat(audit(waited.record(Share.ALL), waited).violations()).isEmpty();
+  }
+
+  private static Receipt queued(Receipt run, Witness.Cut cut) {
+    return new Receipt(
+        run.id(),
+        Status.RUNNING,
+        cut.height(),
+        cut.checkpoint().timeMs(),
+        run.program(),
+        0,
+        0,
+        Surcharge.NONE,
+        Charge.NONE,
+        Movements.NONE,
+        Effects.NONE,
+        null);
   }
 
   @Test

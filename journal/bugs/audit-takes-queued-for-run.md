@@ -1,0 +1,14 @@
+# The audit takes a queued receipt for a run
+
+- Ids: none
+- Status: fixed
+- Found by: [a run on 300 validators](../full-load-faults-on-real-machines.md), before release
+- Test: [`ServicesAuditTest.aReceiptThatOnlySaysQueuedIsNoPartOfTheRun`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java)
+
+**Seen.** Two audits reported 23 and 32 violations, such as "Bid … was debited {}", after a stall had filled some cuts.
+
+**Cause.** Under rules 8 a deployment that a full cut queues gets a first receipt that moves nothing. Only the check of verdicts knew that.
+
+**Fix.** The checks of payments, escrows and services read `Cut.outcomes()`, which leaves those out.
+
+**Without the fix.** The test's true history has violations.
