@@ -244,7 +244,7 @@ final class Agreement {
   void onTick() {
     brake.onTick();
     if (context.terms().leadsSoon(context.self(), certificates.currentView())
-        && placement.shouldOthersLead()) {
+        && (placement.shouldOthersLead() || lanes.fitness().hasTrailedLately())) {
       pacemaker.giveNotice(placement::isWellPlaced);
     }
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
@@ -278,11 +278,16 @@ final class Agreement {
   private boolean isUnwilling() {
     Fitness fitness = lanes.fitness();
     return fitness.isInTouch()
-        && (!recovery.mayVote() || fitness.wasBehindLately() || placement.seemsFar());
+        && (!recovery.mayVote()
+            || fitness.wasBehindLately()
+            || fitness.hasTrailedLately()
+            || placement.seemsFar());
   }
 
   private boolean wantsExcusing() {
-    return lanes.fitness().isInTouch() && !(recovery.mayVote() && lanes.fitness().isFit());
+    Fitness fitness = lanes.fitness();
+    return fitness.isInTouch()
+        && !(recovery.mayVote() && fitness.isFit() && !fitness.hasTrailedLately());
   }
 
   /** Does whatever the rules now allow. */

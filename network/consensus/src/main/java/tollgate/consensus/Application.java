@@ -50,6 +50,11 @@ public interface Application {
   /** The last height that has been run. Cuts are handed over only a little ahead of it. */
   long executedHeight();
 
+  /** Whether it keeps up only by skipping cuts, so that its core has no room for duties. */
+  default boolean isTrailing() {
+    return false;
+  }
+
   /** Whether state or receipts are still being fetched, so that we may not yet become ready. */
   boolean isRestoring();
 

@@ -22,6 +22,7 @@ final class Fitness {
   private final Order order;
   private final Application application;
   private long behindMicros = Peers.LONG_AGO;
+  private long trailedMicros = Peers.LONG_AGO;
   private long newsMicros = Peers.LONG_AGO;
   private long backInTouchMicros = Peers.LONG_AGO;
 
@@ -37,6 +38,15 @@ final class Fitness {
       return false;
     }
     return !wasBehindLately() || isLinkedToAllPresent();
+  }
+
+  /**
+   * A leap makes a slow validator fit for a moment. It goes on voting as any other, since rounds
+   * would be longer without it, but others should not wait for it to lead or relay.
+   */
+  boolean hasTrailedLately() {
+    trailedMicros = application.isTrailing() ? context.nowMicros() : trailedMicros;
+    return context.microsSince(trailedMicros) <= RELINK_MICROS;
   }
 
   boolean wasBehindLately() {

@@ -255,6 +255,7 @@ final class Cluster {
     private long ranMicros;
     private double busyMicros;
     boolean isCopy;
+    boolean isTrailing;
     long markedView;
     double seemingBusyShare;
     boolean hasEnded;
@@ -473,6 +474,11 @@ final class Cluster {
     @Override
     public long executedHeight() {
       return Math.min(executedHeight, executableHeight);
+    }
+
+    @Override
+    public boolean isTrailing() {
+      return isTrailing;
     }
 
     @Override

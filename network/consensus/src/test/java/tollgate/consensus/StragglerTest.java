@@ -35,6 +35,34 @@ final class StragglerTest {
     assertThat(cluster.waitMs(0.99)).isLessThan(600);
   }
 
+  /** Each leap makes them seem to keep up. Every one of their votes is needed. */
+  @Test
+  void membersThatTrailVoteButNeitherLeadNorRelay() {
+    cluster.awaitReady();
+    cluster.load(100, 4);
+    Cluster.Member leader = cluster.leader();
+    Cluster.Member other = cluster.get((leader.index + 1) % SIZE);
+    leader.isTrailing = true;
+    other.isTrailing = true;
+    long skips = total("skip_votes");
+    cluster.load(100, 4);
+
+    assertThat(cluster.leader()).isNotIn(leader, other);
+    assertThat(cluster.newestPresent().stream()).doesNotContain(leader.index, other.index);
+    assertThat(total("skip_votes")).isEqualTo(skips);
+
+    cluster.members.stream()
+        .filter(it -> !it.isTrailing && !it.equals(cluster.leader()))
+        .limit(cluster.committee.faultsMax())
+        .toList()
+        .forEach(Cluster.Member::losePower);
+    cluster.load(100, 2);
+    cluster.measureFromNow();
+    cluster.load(100, 2);
+    cluster.assertAllServed();
+    assertThat(cluster.waitMs(0.5)).isLessThan(1_000);
+  }
+
   @Test
   void falseVotesGetNoHonestRelayIgnored() {
     cluster.awaitReady();

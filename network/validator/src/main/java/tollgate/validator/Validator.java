@@ -789,6 +789,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public boolean isTrailing() {
+      return progress.isTrailing();
+    }
+
+    @Override
     public boolean shuns(Block block) {
       return epoch.succession.isRival(block.payload());
     }
