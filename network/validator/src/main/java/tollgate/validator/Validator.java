@@ -597,6 +597,7 @@ public final class Validator implements Network.Receiver {
     // Old receipts can wait while the core is needed to reach the present.
     boolean keepsUp = freshness.isNearPresent() && !progress.isTrailing();
     keeper.history.tick(/* mayScrub= */ keepsUp);
+    keeper.backfill.setPaused(!progress.isLevel(executor.executedHeight()));
     keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
     epoch.tick();
     readiness.tick(status().forOperators(phase()));
@@ -710,7 +711,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onBlock(Block block) {
       // A lane that is held back is checked only if some other leader makes its block final.
-      if (!isHeldBack(block.lane()) && !isRestoring() && !progress.isTrailing()) {
+      if (!isHeldBack(block.lane()) && !isRestoring() && !isTrailing()) {
         checks.onBlock(block);
       }
     }

@@ -71,6 +71,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   private final Inbox inbox;
   private final Outbox outbox;
   private final Throttle throttle;
+  private final ReadPace pace;
   private Owner owner;
   private int dialedPeer;
   private long openedMicros;
@@ -103,6 +104,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     inbox = new Inbox(shared.inboxes(), () -> close("its frame took too long to arrive"));
     outbox = new Outbox(shared.outboxes());
     outbox.offer(shared.hello().array());
+    pace = new ReadPace(channel);
     throttle = new Throttle(() -> owner.allowanceOf(peer == NOBODY ? this.dialedPeer : peer));
   }
 
@@ -189,6 +191,10 @@ final class Link extends ChannelInboundHandlerAdapter {
     return outbox;
   }
 
+  ReadPace pace() {
+    return pace;
+  }
+
   /** Asks for a sign of life, unless the last request is unanswered. */
   void ping(long nowMicros) {
     if (pingedMicros == NEVER && farewellsAhead == 0 && outbox.offer(PING)) {
@@ -244,6 +250,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     pingedMicros = NEVER;
+    pace.onRead(((ByteBuf) message).readableBytes());
     read((ByteBuf) message);
   }
 

@@ -256,6 +256,7 @@ public final class Mesh implements Network {
     Invariant.check(frame.length <= FRAME_BYTES_MAX, "a frame fits the limit");
     Link link = linkTo(peer);
     if (link != null) {
+      link.pace().onSending(frame);
       link.afterDelay(() -> queue(peer, link, frame));
     }
   }

@@ -103,6 +103,7 @@ public final class Backfill {
 
   private boolean mayAsk;
   private boolean mayHurry;
+  private boolean isPaused;
 
   /** Whether a batch is with a leaver, or is being checked and stored. */
   private boolean isBusy;
@@ -157,6 +158,11 @@ public final class Backfill {
     prefetch.tick();
     fetcher.advance(0, 0);
     askIfIdle();
+  }
+
+  /** While it is paused it asks for no batch, though it is near the present. */
+  public void setPaused(boolean now) {
+    isPaused = now;
   }
 
   public void onSlice(int peer, Message.HistorySlice slice) {
@@ -237,7 +243,7 @@ public final class Backfill {
     // A peer that was away has denied nothing, so its return takes the gap up again.
     givenUp.removeIf(
         top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
-    if (mayAsk && history.ration().mayFetchOld()) {
+    if (mayAsk && !isPaused && history.ration().mayFetchOld()) {
       sought().ifPresentOrElse(this::askUnder, this::probe);
     }
   }

@@ -19,8 +19,8 @@ final class LeapFetch {
   /** Our own loop may be slow to read the answer. */
   private static final long ANSWER_MICROS = 2_000_000;
 
-  /** So it must bring 4 MB a second, which is more than a full network changes. */
-  private static final long MICROS_PER_SLICE = 110_000;
+  /** So it must bring 2 MB a second. */
+  private static final long MICROS_PER_SLICE = 220_000;
 
   /** Half of what a link holds, so that the server's votes find room there. */
   private static final int SLICES_ASKED_MAX = 8;

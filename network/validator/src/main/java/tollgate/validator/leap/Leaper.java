@@ -19,7 +19,10 @@ public final class Leaper {
   private static final System.Logger LOG = System.getLogger(Leaper.class.getName());
 
   /** A snapshot is put off for as long as leaps take an eighth off the gap in this time. */
-  private static final long GAIN_MICROS = 6_000_000;
+  private static final long GAIN_MICROS = 10_000_000;
+
+  /** A snapshot would leave about this gap, so within it any leap counts as a gain. */
+  private static final long SNAPSHOT_GAP_HEIGHTS = 200;
 
   private static final long LOG_GAP_MICROS = 10_000_000;
 
@@ -77,6 +80,9 @@ public final class Leaper {
   public void tick() {
     if (fetch != null && (fetch.isLost(loop.nowMicros()) || !patient.mayLeap())) {
       onFetchFailed();
+    }
+    if (!progress.isTrailing()) {
+      servers.onKeepingUp();
     }
     if (!isWanted(patient.executedHeight())) {
       servers.forgetFailures();
@@ -207,7 +213,7 @@ public final class Leaper {
       servers.onReachedPresent(whole.server);
     }
     long gap = progress.networkHeight() - height;
-    if (gap < gapToBeat) {
+    if (gap < Math.max(gapToBeat, SNAPSHOT_GAP_HEIGHTS)) {
       gapToBeat = gap - gap / 8;
       gainedMicros = loop.nowMicros();
     }

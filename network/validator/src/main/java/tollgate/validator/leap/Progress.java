@@ -13,6 +13,8 @@ public final class Progress {
   /** A backlog that can be run in this time is run, since a leap leaves receipts to fetch. */
   static final long OVERDUE_MICROS = 1_500_000;
 
+  private static final long LEVEL_MICROS = 200_000;
+
   /** One that trails serves again once it is so close. */
   private static final long CLOSE_MICROS = 600_000;
 
@@ -61,6 +63,11 @@ public final class Progress {
     }
     farMicros = executedHeight < heightKnownFor(CLOSE_MICROS) ? now : farMicros;
     isTrailing &= now - farMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
+  }
+
+  /** Whether it is level with the quorum, so that work which can wait holds no one up. */
+  public boolean isLevel(long executedHeight) {
+    return !isTrailing && executedHeight >= heightKnownFor(LEVEL_MICROS);
   }
 
   /** Whether one who is at this height should leap. */

@@ -10,12 +10,15 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Whom to ask for a leap. The nearest peer is asked for as long as its leaps reach the present.
- * Otherwise all take turns, which spreads a long way over many, and gives liars only their share.
+ * Whom to ask for a leap. One peer is asked for as long as its leaps reach the present. Otherwise
+ * all take turns, which spreads a long way over many, and gives liars only their share.
  */
 final class Servers {
   /** After so many failures in a row, it is likely that no one can serve us. */
   private static final int TRIES_MAX = 8;
+
+  /** Only so many near ones go first, since a whole region may be coming back together. */
+  private static final int NEAR_TURNS = 2;
 
   private static final long PAUSE_MICROS_MIN = 500_000;
 
@@ -28,6 +31,7 @@ final class Servers {
   private final Peers peers;
   private final BitSet hadTurn = new BitSet();
   private final Map<Integer, Long> liedMicros = new HashMap<>();
+  private Optional<Integer> proven = Optional.empty();
   private int failures;
   private long pauseMicros = PAUSE_MICROS_MIN;
   private long pausedUntilMicros = Long.MIN_VALUE;
@@ -50,13 +54,24 @@ final class Servers {
     if (usable.stream().allMatch(hadTurn::get)) {
       hadTurn.clear();
     }
-    Optional<Integer> next = usable.stream().filter(peer -> !hadTurn.get(peer)).findFirst();
+    List<Integer> inTurn = hadTurn.cardinality() < NEAR_TURNS ? usable : usable.reversed();
+    Optional<Integer> next =
+        proven
+            .filter(usable::contains)
+            .or(() -> inTurn.stream().filter(peer -> !hadTurn.get(peer)).findFirst());
+    proven = Optional.empty();
     next.ifPresent(hadTurn::set);
     return next;
   }
 
   void onReachedPresent(int server) {
-    hadTurn.clear(server);
+    proven = Optional.of(server);
+  }
+
+  /** The next time it is behind, it begins with the nearest again. */
+  void onKeepingUp() {
+    proven = Optional.empty();
+    hadTurn.clear();
   }
 
   void forgetFailures() {

@@ -12,8 +12,8 @@
  *   <li><b>It hides no drift.</b> The peer sends every checkpoint on the way, each named by the
  *       next. Our own last result must be among them, and must be the root of our state. If not, we
  *       run on, and the next certificate shows the drift or the fork.
- *   <li><b>It crosses no handover and no switch of rules.</b> The checkpoints all name the same
- *       rules. The last names its cut's plain hash, which an epoch's last does not, and a committee
+ *   <li><b>It crosses no handover and no switch of rules.</b> Where it lands, the checkpoint names
+ *       our rules, and its cut's plain hash, which an epoch's last does not, and a committee
  *       certifies nothing after its last.
  *   <li><b>It signs nothing.</b> Checkpoints are signed only as cuts run. So the signers of the
  *       first certificate at or above any height had nowhere to leap past it, and have all run it.

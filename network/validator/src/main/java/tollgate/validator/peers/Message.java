@@ -80,6 +80,14 @@ public sealed interface Message {
   /** The bytes are empty if the sender no longer has them. */
   record ChangesSlice(ChangesRequest request, Bytes bytes) implements Message {}
 
+  /** Whether a frame of this kind is a {@link PieceRequest} or a {@link ChangesRequest}. */
+  static boolean asksForState(int kind) {
+    return switch (kind - FIRST_KIND) {
+      case 1, 7, 8, 9, 12 -> true;
+      default -> false;
+    };
+  }
+
   default byte[] toFrame() {
     Encoder out =
         switch (this) {

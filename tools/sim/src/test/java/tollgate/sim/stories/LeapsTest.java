@@ -14,9 +14,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
+import tollgate.host.fake.MemoryDisk;
+import tollgate.machine.edition.Edition;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Follower;
 import tollgate.sim.world.Speed;
+import tollgate.state.GatedRules;
+import tollgate.state.Rulebook;
+import tollgate.state.Rules;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.metrics.Count;
@@ -111,6 +116,61 @@ final class LeapsTest {
       }
     }
     rig.deploy(0, rig.payment());
+  }
+
+  @Test
+  void aRegionThatComesBackTogetherNeedsNoSnapshot() {
+    rig = Rig.worldwide(1, 40, Settings.STANDARD);
+    String home = rig.committee.members().getLast().region();
+    int[] away =
+        rig.members().filter(it -> rig.committee.members().get(it).region().equals(home)).toArray();
+    rig.payFor(12);
+    Arrays.stream(away).forEach(rig::kill);
+    rig.payFor(50);
+    for (int member : away) {
+      rig.start(member);
+      rig.member(member).loop().setJobMicros(by -> by == Worker.EXECUTE ? SECOND : 1_000);
+    }
+    rig.payFor(12);
+
+    for (int member : away) {
+      assertThat(rig.count(member, Count.LEAPS)).isPositive();
+      assertThat(rig.count(member, Count.SNAPSHOT_BYTES_FETCHED)).isZero();
+    }
+  }
+
+  @Test
+  void aSwitchOfRulesIsRunAndNotLeapt() {
+    Rules old = GatedRules.standard(Edition.RULES_7);
+    Settings before = Settings.STANDARD.withRulebook(Rulebook.of(old));
+    rig = Rig.worldwide(1, 4, before);
+    rig.member(3).setSpeed(SLOW);
+    for (int member = 3; member >= 0; member--) {
+      rig.member(member)
+          .restartWith(before.withRulebook(Rulebook.of(old, GatedRules.standard(Edition.RULES_8))));
+      rig.payFor(8);
+    }
+    rig.payFor(10);
+    assertThat(rig.at(3).status().rules().inForce()).isEqualTo(8);
+    assertThat(lagOf(3)).isLessThan(NEAR_HEIGHTS);
+
+    rig.member(3).setSpeed(Speed.INSTANT);
+    assertIsBack();
+  }
+
+  @Test
+  void aRestoredDiskLeapsAndVotesOnlyPastItsFence() {
+    rig.payFor(12);
+    MemoryDisk backup = rig.member(3).disk().copy();
+    rig.payFor(40);
+    rig.member(3).rollBack(backup);
+    rig.member(3).setSpeed(SLOW);
+    rig.start(3);
+    rig.payFor(10);
+    assertThat(rig.count(3, Count.LEAPS)).isPositive();
+
+    rig.member(3).setSpeed(Speed.INSTANT);
+    assertIsBack();
   }
 
   enum Falsehood {
