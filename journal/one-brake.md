@@ -23,6 +23,9 @@ When every vote is needed, the slowest machine's run is part of the path, and no
 
 In the simulator, with one of four dead and another's syncs at 300 ms, doors admit all of 10,000, and 5,488 if they are not told the round. With a needed validator that can run only 500 or 1,000 of the 1,500 offered a second, the network carries what that one can. At 500 there is first one silence of 4 s, for a cut of 2,550.
 
+**On 300 real validators** of two cores, at 10,000 a second, on hosts with 7% of their time stolen and 50% at worst. With 99 killed the network carried 5,300 a second. That was no fault of the doors: every vote was needed, and one validator with a third of its time stolen ran cuts 96% of the time, behind a queue of 1.1 s.
+But with no fault, up to a quarter of the submissions were turned away, for two wrong reasons. A door took its own wait to run off its room, though those cuts were in its backlog already. Doors that ran 400 to 700 ms late shed 29%, and the quickest 2%. Now only the wait for checks counts. And the slowed pace added 50 to 130 ms before a cut's proposal, which no round shows, so retries found no room. The path now includes it.
+
 **Left.** `Lag` still tells a door that its own validator is behind the quorum. The pace still follows busy cores, since fewer cuts leave those more time.
 
 **What failed,** in the model of doors.

@@ -74,7 +74,10 @@ public interface Application {
     return false;
   }
 
-  /** How long cuts have lately taken from their proposal to finality. No queue is in that. */
+  /**
+   * How long cuts have lately taken from their proposal to finality, and what a slowed pace adds.
+   * No queue is in that.
+   */
   default void onRound(long micros) {}
 
   /** Whether the epoch's last cut has been run. */

@@ -57,7 +57,8 @@ final class Brake {
     if (proposedMicros != null) {
       long latest = Math.min(context.microsSince(proposedMicros), 2 * easyMicros());
       roundMicros += roundMicros == 0 ? latest : (latest - roundMicros) / SMOOTHING_CUTS;
-      application.onRound(roundMicros);
+      // A slower pace holds a block in its lane, in its bundle and at the leader. None is a queue.
+      application.onRound(roundMicros + 3 * context.pace().addedMicros() / 2);
     }
   }
 

@@ -29,6 +29,7 @@ final class Pace {
   private double runStrain;
   private OptionalDouble quorumStrain = OptionalDouble.empty();
   private double certifyStrain;
+  private double seenSlowdown = 1;
   private long finalTimeMs;
   private long roundTripMicros;
   private long lastSyncMicros;
@@ -52,6 +53,11 @@ final class Pace {
    */
   long cutMicros() {
     return (long) (cutMicros * slowdownFor(quorumStrain.orElse(runStrain)));
+  }
+
+  /** How much further apart than usual cuts have lately been. */
+  long addedMicros() {
+    return (long) ((seenSlowdown - 1) * cutMicros);
   }
 
   /** Whether our own core, or a quorum's, is short. */
@@ -104,6 +110,7 @@ final class Pace {
   void onFinal(long timeMs, long bytes) {
     double leadersSlowdown = Math.clamp((timeMs - finalTimeMs) * 1e3 / cutMicros, 1, SLOWDOWN_MAX);
     finalTimeMs = timeMs;
+    seenSlowdown += (leadersSlowdown - seenSlowdown) / SMOOTHING_CUTS;
     fullness += ((double) bytes / Cut.FULL_BYTES / leadersSlowdown - fullness) / SMOOTHING_CUTS;
   }
 

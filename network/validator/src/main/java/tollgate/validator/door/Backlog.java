@@ -62,8 +62,8 @@ final class Backlog {
   /**
    * A little of the room is ours whatever other lanes hold, so liars cannot close a door.
    *
-   * @param lateMicros how long a final cut has waited here. Blocks that are not checked yet are not
-   *     counted, so that much of the wait is gone already
+   * @param lateMicros how long a final cut has waited for its checks. Blocks that are not checked
+   *     yet are not counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
     return hasRoomFor(rank, lateMicros, 0);

@@ -45,6 +45,7 @@ final class Gate {
   private final int self;
   private final int lanes;
   private final LongSupplier lateMicros;
+  private LongSupplier uncheckedMicros = () -> 0;
   private final Metrics metrics;
   private final SpareRoom spare;
   private final Pauses pauses;
@@ -74,6 +75,14 @@ final class Gate {
     this.backlog = new Backlog(host.loop(), lanes);
     this.spare = new SpareRoom(host.loop(), this::isEasy);
     this.pauses = new Pauses(host, lanes);
+  }
+
+  /**
+   * Takes how long the oldest final cut has waited for its checks. One that only waits to run is in
+   * the backlog already, and must not count twice.
+   */
+  void allowFor(LongSupplier uncheckedMicros) {
+    this.uncheckedMicros = uncheckedMicros;
   }
 
   /**
@@ -123,7 +132,7 @@ final class Gate {
     }
     long graceMicros = graceMicros(claim, rank, source);
     long ahead = isChecked ? 0 : Backlog.upTo(rank, checking);
-    if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros, ahead)) {
+    if (!backlog.hasRoomFor(rank, uncheckedMicros.getAsLong() - graceMicros, ahead)) {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
         holdBackAsRetry(claim.id());

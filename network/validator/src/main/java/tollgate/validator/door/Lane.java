@@ -111,6 +111,7 @@ public final class Lane {
     self = place.self();
     conduct = new LaneConduct(loop, place.lanes(), metrics);
     gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
+    gate.allowFor(executor::uncheckedMicros);
     bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
     passedOver = new PassedOver();
     if (!place.isMember()) {

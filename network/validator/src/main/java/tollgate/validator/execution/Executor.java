@@ -36,7 +36,12 @@ public final class Executor {
   /** In a smaller cut, other threads would cost more CPU to wake than they save in time. */
   private static final int ASSISTED_ENTRIES_MIN = 256;
 
-  private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {}
+  private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
+    /** From the last, since checks end in about their order, and every submission asks. */
+    boolean isChecked() {
+      return checks.reversed().stream().allMatch(check -> check.result() != null);
+    }
+  }
 
   /** One ledger's life. Results from an earlier one are thrown away. */
   private record Run(GuardedLedger guarded, Function<Ledger, Optional<Pin>> pinner) {
@@ -134,6 +139,16 @@ public final class Executor {
     return waiting.isEmpty() ? 0 : loop.nowMicros() - waiting.element().finalMicros();
   }
 
+  /** The same for the oldest that still waits for its checks. */
+  public long uncheckedMicros() {
+    for (Waiting cut : waiting) {
+      if (!cut.isChecked()) {
+        return loop.nowMicros() - cut.finalMicros();
+      }
+    }
+    return 0;
+  }
+
   public long executedHeight() {
     return executedHeight;
   }
@@ -177,7 +192,7 @@ public final class Executor {
         && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
         && !waiting.isEmpty()) {
       Waiting cut = waiting.element();
-      if (cut.checks().stream().anyMatch(check -> check.result() == null)) {
+      if (!cut.isChecked()) {
         return;
       }
       waiting.remove();

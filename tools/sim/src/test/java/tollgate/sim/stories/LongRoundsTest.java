@@ -3,8 +3,10 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import tollgate.host.Loop.Worker;
+import tollgate.validator.metrics.Count;
 
 /** Whole validators, whose rounds are long while their cores are free. */
 final class LongRoundsTest {
@@ -30,9 +32,27 @@ final class LongRoundsTest {
     assertThat(rig.admittedCount).isEqualTo(4 * PER_SECOND);
   }
 
-  private void send(int seconds, int dead) {
+  @Test
+  void aDoorDoesNotCountItsOwnWaitToRunTwice() {
+    int slow = (rig.leader() + 1) % 4;
+    int unused = (slow + 1) % 4;
+    send(3, unused);
+    long denied = rig.count(slow, Count.DENIED_BACKLOG);
+
+    for (int pause = 0; pause < 3; pause++) {
+      AtomicBoolean isFirst = new AtomicBoolean(true);
+      rig.member(slow)
+          .loop()
+          .setJobMicros(by -> by == Worker.EXECUTE && isFirst.getAndSet(false) ? 600_000 : 100);
+      send(2, unused);
+    }
+
+    assertThat(rig.count(slow, Count.DENIED_BACKLOG)).isEqualTo(denied);
+  }
+
+  private void send(int seconds, int unused) {
     for (int i = 0; i < seconds * PER_SECOND; i++) {
-      rig.payAt((dead + 1 + i % 3) % 4);
+      rig.payAt((unused + 1 + i % 3) % 4);
       rig.world.runFor(SECOND / PER_SECOND);
     }
   }
