@@ -28,4 +28,4 @@ The reserved total is one counter, moved wherever a deposit is. Terms from befor
 
 **Costs.** A ledger of 256 KiB now refuses an auction while it keeps under two-thirds of that, because each reserves room for its close. A run that outgrows its deposit in a full ledger waits until room is freed, which may be never. `spareBytes` avoids that.
 
-**Not bounded.** A refused deployment with a long window still keeps its id, since it must never run later. The root of a run that a busy cut could not begin is stored until the next. [Output](bugs/plain-output-costs-no-steps.md) is no part of the capacity.
+**Not bounded.** A refused deployment with a long window still keeps its id, since it must never run later. So doors turn such deployments away in the last 32nd of the capacity, which leaves only those in flight, and those of a lying validator. The root of a run that a busy cut could not begin is stored until the next. [Output](bugs/plain-output-costs-no-steps.md) is no part of the capacity.

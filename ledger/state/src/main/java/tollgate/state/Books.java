@@ -269,6 +269,7 @@ record Books(
   @Override
   public Optional<StorageUse> storageUse() {
     long unpaidBytes = machine.usage().unpaidUnits() * Tariff.UNIT_BYTES;
-    return Optional.of(new StorageUse(keptBytes(), unpaidBytes, machine.tariff()));
+    long reservedBytes = machine.reservedUnits() * Tariff.UNIT_BYTES;
+    return Optional.of(new StorageUse(keptBytes(), unpaidBytes, reservedBytes, machine.tariff()));
   }
 }

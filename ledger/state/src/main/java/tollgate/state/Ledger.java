@@ -282,6 +282,12 @@ public final class Ledger implements Contracts {
         : 0;
   }
 
+  /** Whether there is room to remember an id with this window. Even a refusal must do that. */
+  public boolean hasRoomForId(Window window) {
+    return !window.takesDepositAt(checkpoint.timeMs())
+        || storageUse.map(StorageUse::hasRoomForIds).orElse(true);
+  }
+
   /** For {@link WideFormulas#bar}. */
   public long wideFormulasFromMs() {
     return engine().wideFormulasFromMs();

@@ -444,8 +444,7 @@ final class Exchange {
 
   /** What the ledger keeps, and what it has reserved. */
   long committedBytes() {
-    long reservedUnits = ((Books) ledger.engine()).machine().reservedUnits();
-    return ledger.keptBytes() + reservedUnits * Tariff.UNIT_BYTES;
+    return ledger.keptBytes() + ledger.storageUse().orElseThrow().reservedBytes();
   }
 
   long money(int user) {

@@ -35,6 +35,10 @@ enum Denial {
       Count.DENIED_QUEUE_FULL,
       Reason.BUSY,
       "this validator has no memory for more ids until earlier windows close; try again later"),
+  LONG_WINDOW(
+      Count.DENIED_QUEUE_FULL,
+      Reason.THROTTLED,
+      "the ledger is too full to remember an id for over ten minutes; try again later, or sign with a shorter window"),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Reason.BUSY, Unavailable.BUSY.message()),
   FAILING(
       Count.DENIED_FAILING,

@@ -77,6 +77,9 @@ sealed interface Inspection {
     if (ledger.remembersTooMany()) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.IDS.answer));
     }
+    if (!ledger.hasRoomForId(deployment.window())) {
+      return new Answered(submission, new Admission.NotAdmitted(Denial.LONG_WINDOW.answer));
+    }
     if (ledger.isQueueFullFor(submission.payer())) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.PAYER_QUEUED.answer));
     }
