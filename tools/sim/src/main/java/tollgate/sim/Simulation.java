@@ -43,6 +43,7 @@ import tollgate.sim.world.Follower;
 import tollgate.sim.world.LinkConditions;
 import tollgate.sim.world.Machine;
 import tollgate.sim.world.Member;
+import tollgate.sim.world.Speed;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.ValidatorStatus;
@@ -93,7 +94,26 @@ public final class Simulation {
   }
 
   public static Outcome run(Scenario scenario) {
+    return run(new Simulation(scenario));
+  }
+
+  /**
+   * The same on machines that have room for two to six times the load. But a third of them, drawn
+   * with no regard to faults or lies, can run only half of it for as long as faults strike.
+   */
+  public static Outcome runOnUnevenMachines(Scenario scenario) {
     Simulation simulation = new Simulation(scenario);
+    var world = simulation.cluster.world();
+    Speed enough = Speed.running(6 * scenario.rate());
+    for (Member member : simulation.cluster.members()) {
+      Speed own = enough.slowedBy(world.random().nextDouble(1, 3));
+      member.setSpeed(world.random().nextInt(3) == 0 ? enough.slowedBy(12) : own);
+      world.after(scenario.seconds() * SECOND, () -> member.setSpeed(own));
+    }
+    return run(simulation);
+  }
+
+  private static Outcome run(Simulation simulation) {
     String failure = null;
     try {
       simulation.play();
@@ -102,7 +122,7 @@ public final class Simulation {
       simulation.tellEnd(broken);
     }
     return new Outcome(
-        scenario,
+        simulation.scenario,
         failure,
         List.copyOf(simulation.story),
         simulation.receipts().size(),

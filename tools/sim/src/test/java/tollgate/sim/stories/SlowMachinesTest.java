@@ -3,9 +3,14 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tollgate.consensus.Tuning;
+import tollgate.sim.Outcome;
+import tollgate.sim.Scenario;
+import tollgate.sim.Simulation;
 import tollgate.sim.world.Speed;
 
 /** Machines of uneven speeds, some too slow for the load. Times here are simulated. */
@@ -40,6 +45,20 @@ final class SlowMachinesTest {
     long term = termAt(rig, slow);
     assertThat(receiptsIn(rig, 10)).isGreaterThan(440);
     assertThat(termAt(rig, slow)).isEqualTo(term);
+  }
+
+  /** Takes {@code -Dseeds=N}. */
+  @Test
+  void everyPromiseHoldsBesideFaultsAndLies() {
+    List<Outcome> outcomes =
+        LongStream.rangeClosed(1, Long.getLong("seeds", 12))
+            .parallel()
+            .mapToObj(seed -> Simulation.runOnUnevenMachines(Scenario.of(seed)))
+            .toList();
+
+    assertThat(outcomes.stream().filter(it -> it.failure() != null))
+        .map(it -> "seed " + it.scenario().seed() + ": " + it.failure())
+        .isEmpty();
   }
 
   private static int receiptsIn(Rig rig, int seconds) {
