@@ -96,23 +96,25 @@ function readAccount(from: Decoder): { account: AssetAccount; root: Hash } {
       ] as const,
   );
   const { asset, address, balance, held, isFrozen } = account;
-  // The family's byte pushes out the last of the digest's first eight.
   const digest = new Encoder().text("balance").hash(asset).hash(address).digest();
-  const recordKey = ACCOUNT_FAMILY + digest.slice(0, 14) + digest.slice(16);
+  const isEmpty = balance === 0n && held === 0n && !isFrozen;
+  demand(asset !== TOKEN, "an account is not in its leaf");
+  return { account, root: recordIn(from, ACCOUNT_FAMILY, digest, isEmpty ? undefined : record) };
+}
+
+/** Reads the way to a record, or to where it would be, and returns the state root that it gives. */
+export function recordIn(from: Decoder, family: string, digest: Hash, record?: Uint8Array): Hash {
+  // The family's byte pushes out the last of the digest's first eight.
+  const recordKey = family + digest.slice(0, 14) + digest.slice(16);
   const named = (out: Encoder) => out.u8(SERVICE_RECORDS).hash(recordKey).fixed64(0n);
-  const key = named(new Encoder()).digest();
-  const blob = named(new Encoder().bool(false)).raw(record).digest();
   const { value, root } = readWay(
     from,
     RECORDS_CHILD,
-    key,
+    named(new Encoder()).digest(),
     () => from.hash(),
     (out, it) => out.hash(it),
   );
-  const isEmpty = balance === 0n && held === 0n && !isFrozen;
-  demand(
-    asset !== TOKEN && value === (isEmpty ? undefined : blob),
-    "an account is not in its leaf",
-  );
-  return { account, root };
+  const blob = record && named(new Encoder().bool(false)).raw(record).digest();
+  demand(value === blob, "an account is not in its leaf");
+  return root;
 }

@@ -8,6 +8,7 @@ import {
   readAsset,
   verifyAssets,
 } from "./assets.js";
+import { type Control, verifyOwners } from "./account.js";
 import { Batcher, type Kind } from "./batch.js";
 import type { Bindings } from "./bindings.js";
 import { checkHash, Decoder, demand, Encoder, type Hash } from "./codec.js";
@@ -343,6 +344,20 @@ export class Client {
       } = await ask(...request);
       demand(account?.asset === asset, "the account is in another asset");
       return { ...account, height, timeMs, proof };
+    });
+  }
+
+  /** Who signs for the account whose main purse has that address. */
+  async owners(address: Hash, minHeight = 0): Promise<Certified<Control>> {
+    const path = `${pathOf(address)}/owners?minHeight=${minHeight}`;
+    return this.#proved(async (peer, signal) => {
+      const control = verifyOwners(await peer.fetch({ path }, signal), this.#committee);
+      demand(
+        control.address === toAddress(address) && control.height >= minHeight,
+        "the owners are not those that were asked for",
+      );
+      demandRecent("list of owners", control.timeMs);
+      return control;
     });
   }
 

@@ -1,5 +1,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { base64, utf8 } from "@scure/base";
+import { type Clauses, countClauses, decodeClauses, encodeClauses, keysOf } from "./clauses.js";
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { type Data, decodeArguments } from "./data.js";
 import { Json } from "./json.js";
@@ -12,7 +13,6 @@ import { toPublicKey } from "./text.js";
 const VERSION = 1;
 /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
 const CLAUSES_VERSION = 2;
-const CEILING_CLAUSE = 1;
 const FORMAT = "tollgate-deployment";
 const BYTES_MAX = 64 * 1024;
 const SIGNERS_MAX = 16;
@@ -48,7 +48,7 @@ export function windowStarting(nowMs: number, lifetimeMs: number): Window {
 }
 
 /** All that the signers agree to. Its hash is the deployment's id. */
-export interface Intent extends Domain, Window {
+export interface Intent extends Domain, Window, Clauses {
   readonly nonce: bigint;
   readonly program: Hash;
   readonly arguments: Uint8Array;
@@ -57,8 +57,6 @@ export interface Intent extends Domain, Window {
   /** The payer of the fuel, then the program's purses. */
   readonly purses: readonly Purse[];
   readonly imports: readonly Import[];
-  /** The most that the paying purse puts up: fuel, draws and deposit together. It needs rules 8. */
-  readonly ceiling?: bigint;
 }
 
 /** What a sponsor puts up at most for one deployment, unless it names another sum. */
@@ -90,7 +88,7 @@ export class Deployment {
       out.nat(program.length).length -
       1 +
       program.length +
-      intent.signers.length * (1 + SIGNATURE_BYTES);
+      keysOf(intent).length * (1 + SIGNATURE_BYTES);
     demand(bytes <= BYTES_MAX, `a deployment has at most ${BYTES_MAX} bytes, not ${bytes}`);
     return id;
   }
@@ -98,7 +96,7 @@ export class Deployment {
   static unsigned(intent: Intent, program: Uint8Array): Deployment {
     return new Deployment(
       intent,
-      intent.signers.map(() => undefined),
+      keysOf(intent).map(() => undefined),
       program,
     );
   }
@@ -106,7 +104,7 @@ export class Deployment {
   static fromBytes(bytes: Uint8Array): Deployment {
     const deployment = Decoder.whole(bytes, (from) => {
       const intent = decodeIntent(from);
-      const signatures = intent.signers.map(() =>
+      const signatures = keysOf(intent).map(() =>
         from.bool() ? from.raw(SIGNATURE_BYTES) : undefined,
       );
       return new Deployment(intent, signatures, from.bytes(), undefined, "received");
@@ -118,7 +116,7 @@ export class Deployment {
   /** Reads the text of a file from `tollgate deploy --out` or {@link toText}, and checks its signatures. */
   static parse(text: string): Deployment {
     const read = Deployment.fromBytes(Json.parseFile(text, FORMAT).get("deployment").base64());
-    for (const [index, key] of read.intent.signers.entries()) {
+    for (const [index, key] of keysOf(read.intent).entries()) {
       const signature = read.signatures[index];
       if (signature !== undefined) read.#demandSignature(key, signature);
     }
@@ -145,7 +143,7 @@ export class Deployment {
   }
 
   get awaitedSigners(): PublicKey[] {
-    return this.intent.signers.filter((_, index) => this.signatures[index] === undefined);
+    return keysOf(this.intent).filter((_, index) => this.signatures[index] === undefined);
   }
 
   /** The 32 bytes that each signer signs. */
@@ -170,7 +168,7 @@ export class Deployment {
 
   /** As {@link signedBy}, for a key that is kept elsewhere, such as a `WebKey`. */
   async signedWith(signer: Signer): Promise<Deployment> {
-    const key = this.intent.signers[this.#placeOf(signer.publicKey)] ?? "";
+    const key = keysOf(this.intent)[this.#placeOf(signer.publicKey)] ?? "";
     this.#demandMeant(key);
     return this.withSignature(key, await signer.sign(this.statement));
   }
@@ -226,7 +224,7 @@ export class Deployment {
       networkId === network.networkId &&
       epoch === network.epoch &&
       purses.every((purse) => purse.allows(signers, program)) &&
-      signers.every((key, i) =>
+      keysOf(this.intent).every((key, i) =>
         verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
       )
     );
@@ -266,7 +264,7 @@ export class Deployment {
   }
 
   #placeOf(key: PublicKey): number {
-    const index = this.intent.signers.indexOf(toPublicKey(key));
+    const index = keysOf(this.intent).indexOf(toPublicKey(key));
     demand(index >= 0, `key ${key} is not a signer of this deployment`);
     return index;
   }
@@ -297,8 +295,10 @@ export function decodeImport(from: Decoder): Import {
   return { ...decodeName(from), pin: from.hash() };
 }
 
-function checkLimits({ signers, purses, imports, fromMs, untilMs }: Intent): void {
+function checkLimits(intent: Intent): void {
+  const { signers, purses, imports, fromMs, untilMs } = intent;
   checkCount(signers, 1, SIGNERS_MAX, "signers");
+  checkCount(keysOf(intent), 1, SIGNERS_MAX, "signatures");
   checkCount(purses, 1, PURSES_MAX, "purses");
   checkCount(imports, 0, IMPORTS_MAX, "imports");
   demand(new Set(signers).size === signers.length, "a signer is listed twice");
@@ -316,8 +316,8 @@ function checkCount({ length }: readonly unknown[], min: number, max: number, wh
 }
 
 function encodeIntent(intent: Intent, out: Encoder): Encoder {
-  const { ceiling } = intent;
-  out.u8(ceiling === undefined ? VERSION : CLAUSES_VERSION);
+  const hasClauses = countClauses(intent) > 0;
+  out.u8(hasClauses ? CLAUSES_VERSION : VERSION);
   out.hash(intent.networkId).nat(intent.epoch);
   out.nat(intent.fromMs).nat(intent.untilMs - intent.fromMs);
   out.fixed64(intent.nonce).hash(intent.program).bytes(intent.arguments);
@@ -325,7 +325,7 @@ function encodeIntent(intent: Intent, out: Encoder): Encoder {
     .list(intent.signers, (key) => out.hash(key))
     .list(intent.purses, (purse) => purse.encode(out, intent.signers))
     .list(intent.imports, (name) => out.hash(name.publisher).text(name.label).hash(name.pin));
-  return ceiling === undefined ? out : out.nat(1).u8(CEILING_CLAUSE).tokens(ceiling);
+  return hasClauses ? encodeClauses(intent, out) : out;
 }
 
 export function decodeIntent(from: Decoder): Intent {
@@ -344,7 +344,5 @@ export function decodeIntent(from: Decoder): Intent {
   };
   const purses = from.list(() => Purse.decode(from, call.signers));
   const intent = { ...start, ...call, purses, imports: from.list(decodeImport) };
-  if (version === VERSION) return intent;
-  demand(from.nat() === 1 && from.u8() === CEILING_CLAUSE, "the only known clause is a ceiling");
-  return { ...intent, ceiling: from.tokens() };
+  return version === VERSION ? intent : { ...intent, ...decodeClauses(from) };
 }

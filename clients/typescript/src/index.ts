@@ -9,6 +9,9 @@ export {
   assetId,
   verifyAssets,
 } from "./assets.js";
+export { Account, type Control, verifyOwners } from "./account.js";
+export type { OwnerKey, Owners } from "./owners.js";
+export { replaceOwners } from "./replace-owners.js";
 export type { Bindings } from "./bindings.js";
 export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";

@@ -1,3 +1,4 @@
+import { Account } from "./account.js";
 import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
@@ -44,10 +45,12 @@ const SORTS = {
 export type Sort = keyof typeof SORTS;
 export const SORT_TAGS = Object.keys(SORTS) as readonly Sort[];
 
+type Party = Signer | Account | PublicKey;
+
 /** One call of a program, by the names that its source declares. */
 export interface Call {
   /** The first is the caller. A `SigningKey` signs now, and any other is awaited. */
-  readonly signers: readonly [Signer | PublicKey, ...(Signer | PublicKey)[]];
+  readonly signers: readonly [Party, ...Party[]];
   readonly arguments?: Readonly<Record<string, Data>>;
   /** A purse that is left out, `payer` included, is the caller's main purse. */
   readonly purses?: Readonly<Record<string, Purse>>;
@@ -125,7 +128,12 @@ export class Program {
     requireMeant(this.purses, purses, given, signers);
     const imports = declared("import", this.imports, call.imports);
     const values = this.#arguments(call);
+    const accounts = call.signers.filter((it) => it instanceof Account);
+    const approvers = signers.map(
+      (name) => accounts.find((it) => it.publicKey === name)?.approvers ?? [],
+    );
     const intent = {
+      ...(approvers.some((keys) => keys.length > 0) && { approvers }),
       networkId: network.networkId,
       epoch: network.epoch,
       ...(call.window ?? windowStarting(Date.now(), call.validForMs ?? LIFETIME_MS)),
@@ -142,9 +150,7 @@ export class Program {
       ceiling === null ? intent : { ...intent, ceiling },
       this.bytes,
     );
-    return call.signers
-      .filter((signer) => signer instanceof SigningKey)
-      .reduce((draft, key) => draft.signedBy(key), unsigned);
+    return signedAtHand(unsigned, call.signers);
   }
 
   /**
@@ -202,6 +208,22 @@ export class Program {
   }
 }
 
+/** The keys among some parties, with those of their accounts. */
+export function keysAtHand(parties: readonly Party[]): Signer[] {
+  return parties.flatMap((it) =>
+    it instanceof Account ? it.atHand : typeof it === "string" ? [] : [it],
+  );
+}
+
+export function signedAtHand(unsigned: Deployment, parties: readonly Party[]): Deployment {
+  return keysAtHand(parties)
+    .filter((key) => key instanceof SigningKey)
+    .reduce(
+      (draft, key) => (draft.awaitedSigners.includes(key.publicKey) ? draft.signedBy(key) : draft),
+      unsigned,
+    );
+}
+
 /** A party that was forgotten would make the caller pay, or be paid, in its place. */
 function requireMeant(
   names: readonly string[],
@@ -230,7 +252,7 @@ function requireMeant(
   }
 }
 
-function publicKeyOf(signer: Signer | PublicKey): PublicKey {
+function publicKeyOf(signer: Party): PublicKey {
   return typeof signer === "string" ? toPublicKey(signer) : signer.publicKey;
 }
 

@@ -1,4 +1,5 @@
 // Whether a signature gives only fuel and deposit. See journal/bugs/sponsor-pays-bond.md.
+import { keysOf, signersBehind } from "./clauses.js";
 import { hashOf } from "./codec.js";
 import type { Intent } from "./deployment.js";
 import { readHeader } from "./header.js";
@@ -6,15 +7,33 @@ import type { PublicKey } from "./key.js";
 
 const SERVICE_VERSION = 3;
 
-/** Whether a key owns the purse that pays the fuel, and the caller does not. */
+/** Whether a key signs for an owner of the purse that pays the fuel, and the caller is none. */
 export function isSponsor(intent: Intent, key: PublicKey): boolean {
+  return signersBehind(intent, key).some((signer) => sponsors(intent, signer));
+}
+
+function sponsors(intent: Intent, key: PublicKey): boolean {
   return owns(intent, 0, key) && !owns(intent, 0, intent.signers[0]);
 }
 
 /** What a key's signature would give beyond the fuel and the deposit, if anything. */
 export function excess(intent: Intent, program: Uint8Array, key: PublicKey): string | undefined {
+  return forEachSigner(intent, key, (signer) => asSponsor(intent, program, signer));
+}
+
+/** One signature counts for every account for which the intent lists its key. */
+function forEachSigner(
+  intent: Intent,
+  key: PublicKey,
+  more: (signer: PublicKey) => string | undefined,
+): string | undefined {
+  const signers = keysOf(intent).includes(key) ? signersBehind(intent, key) : [key];
+  return signers.map(more).find((it) => it !== undefined);
+}
+
+function asSponsor(intent: Intent, program: Uint8Array, key: PublicKey): string | undefined {
   if (!owns(intent, 0, key)) return "this key does not own the purse that pays the fuel";
-  if (!isSponsor(intent, key))
+  if (!sponsors(intent, key))
     return "the caller owns the paying purse, so it can speak for the sponsor";
   return useOf(intent, program, (purse) => owns(intent, purse, key));
 }
@@ -44,10 +63,16 @@ export function excessInAnyRole(
   program: Uint8Array,
   key: PublicKey,
 ): string | undefined {
-  if (isSponsor(intent, key)) return excess(intent, program, key);
+  return forEachSigner(intent, key, (signer) => inAnyRole(intent, program, signer));
+}
+
+function inAnyRole(intent: Intent, program: Uint8Array, key: PublicKey): string | undefined {
+  if (sponsors(intent, key)) return asSponsor(intent, program, key);
   const [first] = intent.signers;
   const isJoint = (purse: number) =>
     (intent.purses[purse]?.threshold ?? 0) > 1 && owns(intent, purse, first);
+  if (first === key && intent.change)
+    return "it replaces the owners of an account that this key signs for";
   if (first === key) return "this key is the caller, so the program speaks for it";
   const isOwn = (purse: number) => owns(intent, purse, key) && !isJoint(purse);
   return intent.purses.some((_, purse) => isOwn(purse)) ? useOf(intent, program, isOwn) : undefined;

@@ -16,6 +16,7 @@ import {
   toFields,
   toPrefix,
 } from "./shapes.js";
+import { keysAtHand } from "./program.js";
 import { TypedCall } from "./typed-call.js";
 
 /** The purse `wallet` is the caller, and gives and gets the stacks. `payer` pays the fuel. */
@@ -90,7 +91,7 @@ export function bind<B extends Bindings>(
       const fields = toFields(parameters, values, label);
       const named = Object.fromEntries(parameters.map(([each], i) => [each, fields[i] ?? null]));
       const deployment = untyped.call(client.network, { ...options, arguments: named });
-      const signers = options.signers.filter((each) => typeof each !== "string");
+      const signers = keysAtHand(options.signers);
       return new TypedCall(client, deployment, signers, result);
     };
   }

@@ -4,7 +4,16 @@ import { resolve } from "node:path";
 import { after, test } from "node:test";
 import { base64 } from "@scure/base";
 import { readHeader } from "../src/header.js";
-import { address, Client, Deployment, Purse, SigningKey, SPONSORED_TOKENS } from "../src/index.js";
+import {
+  Account,
+  address,
+  Client,
+  replaceOwners,
+  Deployment,
+  Purse,
+  SigningKey,
+  SPONSORED_TOKENS,
+} from "../src/index.js";
 import { Devnet } from "./devnet.js";
 
 const net = await Devnet.start();
@@ -85,6 +94,41 @@ test("no purse is bound to a program whose imports its spender chooses", async (
   const made = ["--owner", "dev:1", "--only-program", "bid.json", "--made-earlier"];
   await net.run("purse", "new", "earlier.purse", ...made);
   assert.equal(Purse.parse(net.read("earlier.purse")).program, bid.hash);
+});
+
+test("an account keeps its address while its keys change", async () => {
+  const [lost, a, b] = [
+    SigningKey.development(20),
+    SigningKey.development(21),
+    SigningKey.development(22),
+  ];
+  const first = Account.first(lost);
+  assert.equal((await net.client.owners(first.address)).owners, undefined);
+  const next = first.withOwners([a, b], 2);
+  const asked = Deployment.parse(
+    replaceOwners(net.network, first, next, { purses: { payer } }).toText(),
+  );
+  const { status, height } = await net.submit(asked.sponsoredBy(sponsor));
+  assert.equal(status, "executed");
+  assert.deepEqual((await net.client.owners(first.address, height)).owners, next.owners);
+
+  const paid = await net.submit(transfer.call(net.network, { ...payment, signers: [next] }));
+  assert.equal(paid.status, "executed");
+  const impatient = new Client(net.network, { patienceMs: 1_500 });
+  assert.equal(
+    (await impatient.submit(transfer.call(net.network, { ...payment, signers: [lost] }))).kind,
+    "unknown",
+  );
+
+  // An owner who is asked to sponsor does not sign the account away.
+  const half = new Account(next.owners, [a]);
+  const theft = Deployment.parse(
+    replaceOwners(net.network, half, half.withOwners([a]), {
+      purses: { payer: Purse.of(b) },
+    }).toText(),
+  );
+  assert.throws(() => theft.sponsoredBy(b), /does not own the purse/);
+  assert.throws(() => theft.allowingFaults().signedBy(b), /a sponsor gives only/);
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {

@@ -17,6 +17,8 @@ import {
   SigningKey,
   verifyBalance,
   verifyReceipt,
+  Account,
+  replaceOwners,
 } from "../src/index.js";
 import { verifies } from "../src/key.js";
 import { ERROR_CODES } from "../src/problem.js";
@@ -95,11 +97,16 @@ test("deployments built here have Java's bytes", () => {
       },
     ],
   };
+  const rotated = Account.first(first).withOwners([second]);
   const built = [
     Deployment.unsigned(simple, new Uint8Array()).fundedBy(first),
     Deployment.unsigned(joint, new Uint8Array()).fundedBy(first),
     Deployment.unsigned(joint, utf8.decode("a program")).fundedBy(first).fundedBy(second),
     Deployment.unsigned({ ...simple, ceiling: 300n }, new Uint8Array()).fundedBy(first),
+    replaceOwners(network, rotated, rotated.withOwners([second, at(keys, 2)], 2), {
+      window: { fromMs: simple.fromMs, untilMs: simple.untilMs },
+      nonce: 1n,
+    }),
   ];
   for (const [index, vector] of ledger.deployments.entries()) {
     for (const each of [at(built, index), Deployment.fromBytes(hex.decode(vector.bytes))]) {
@@ -110,7 +117,7 @@ test("deployments built here have Java's bytes", () => {
   }
   assert.deepEqual(
     built.map((each) => each.isAuthorized(network)),
-    [true, false, true, true],
+    [true, false, true, true, true],
   );
   assert.deepEqual(at(built, 1).awaitedSigners, [second.publicKey]);
   assert.equal(at(built, 0).isAuthorized({ ...network, epoch: 1 }), false);

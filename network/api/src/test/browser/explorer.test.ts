@@ -6,6 +6,7 @@ import { resolve } from "node:path";
 import { after, test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import {
+  Account,
   address,
   assetId,
   Client,
@@ -13,6 +14,7 @@ import {
   formatAddress,
   formatPublicKey,
   Purse,
+  replaceOwners,
   SigningKey,
 } from "../../../../../clients/typescript/src/index.js";
 import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
@@ -231,6 +233,14 @@ visit("a long history comes in pages", async (page) => {
   await cardOf(page, "History").waitFor();
   assert.equal(await page.locator("td:first-child a").count(), 30);
   assert.equal(await page.evaluate(() => scrollY), top);
+});
+
+visit("a purse shows who signs for it now", async (page) => {
+  const [first, next] = [Account.first(SigningKey.development(40)), SigningKey.development(41)];
+  const { height } = await net.submit(replaceOwners(net.network, first, first.withOwners([next])));
+  await net.run("balance", "dev:40", "--validator", "0", "--min-height", String(height));
+  await search(page, formatAddress(first.address));
+  await cardOf(page, "Owners").getByText(formatPublicKey(next.publicKey)).waitFor();
 });
 
 visit("a refusal says why, to the last digit", async (page) => {

@@ -1,12 +1,14 @@
 package tollgate.runtime;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.SignerRecord;
 import tollgate.kernel.service.Type;
 import tollgate.machine.value.Weight;
 import tollgate.runtime.value.Value;
@@ -19,12 +21,28 @@ import tollgate.runtime.value.Value;
  * @param imports the ids of the services that it imports, which allow what it assumes of them
  * @param intent what was signed, which a service keeps for anyone to read
  * @param inputs the instance's, as its code sees them
+ * @param owners the signer's next owners, if it replaces them
  */
 public record DirectCall(
-    Hash id, Instance instance, Hash signer, List<Hash> imports, Bytes intent, List<Value> inputs) {
+    Hash id,
+    Instance instance,
+    Hash signer,
+    List<Hash> imports,
+    Bytes intent,
+    List<Value> inputs,
+    @Nullable SignerRecord owners) {
   /** Any thread may make one. */
   public DirectCall(Hash id, Instance instance, Hash signer, List<Hash> imports, Bytes intent) {
-    this(id, instance, signer, imports, intent, inputsOf(instance));
+    this(id, instance, signer, imports, intent, inputsOf(instance), null);
+  }
+
+  public DirectCall replacingOwners(SignerRecord next) {
+    return new DirectCall(id, instance, signer, imports, intent, inputs, next);
+  }
+
+  /** The room that its payer puts up, with that for a first record of owners. */
+  public long depositUnits() {
+    return depositUnits(instance, intent) + (owners == null ? 0 : owners.addedUnits());
   }
 
   private static List<Value> inputsOf(Instance instance) {

@@ -8,6 +8,7 @@ import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.asset.AssetMove;
@@ -32,7 +33,7 @@ final class Launch {
     Instance instance = call.instance();
     Hash payer = instance.purses().getFirst();
     Cost declared = instance.directCost();
-    long room = DirectCall.depositUnits(instance, call.intent());
+    long room = call.depositUnits();
     Transaction transaction =
         new Transaction(cut, call.id(), payer, new Cost(instance.fuel(), room, declared.work()));
     transaction.isSigned = true;
@@ -67,6 +68,10 @@ final class Launch {
   private Value enter(Value[] draws) {
     transaction.moveTo(instance.program().hash(), direct.entry().at());
     transaction.step(instance.unwrapSteps());
+    SignerRecord next = call.owners();
+    if (next != null) {
+      SignerRecords.replace(transaction, next);
+    }
     Bindings bindings = Bindings.of(call);
     Service service = direct.service();
     Scope scope =

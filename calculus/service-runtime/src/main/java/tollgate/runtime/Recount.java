@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Census;
 import tollgate.runtime.asset.AssetRecount;
 import tollgate.runtime.storage.Family;
@@ -37,6 +38,8 @@ final class Recount {
       KeptLabel.in(services.records, record)
           .filter(it -> it.units() > 0)
           .ifPresent(it -> add(it.payer(), 0, it.units()));
+      SignerRecords.in(services.records, record)
+          .ifPresent(it -> add(it.depositor(), 0, SignerRecord.UNITS));
       assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
     assets.check();

@@ -30,6 +30,7 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Asset;
 import tollgate.schema.AssetBalances;
+import tollgate.schema.CertifiedOwners;
 import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.History;
@@ -180,6 +181,11 @@ public final class Client implements AutoCloseable {
   /** The same in an asset: one account, with what is held for it and whether it is frozen. */
   public CompletableFuture<AssetBalances> balance(Hash address, Hash asset, long minHeight) {
     return proved(0, validator -> validator.balance(address, asset, minHeight));
+  }
+
+  /** Who signs for the account whose main purse has that address, proved. */
+  public CompletableFuture<CertifiedOwners> owners(Hash address, long minHeight) {
+    return proved(0, validator -> validator.owners(address, minHeight));
   }
 
   /**

@@ -30,7 +30,8 @@ import tollgate.schema.Problem;
  */
 final class Delivery implements Dispatch.Job {
   private static final String LATER_RULES = "later-rules";
-  private static final Set<String> REBUFFS = Set.of("short-of-funds", LATER_RULES);
+  private static final Set<String> REBUFFS =
+      Set.of("short-of-funds", "not-authorized", LATER_RULES);
   private static final Set<String> NO_ROOM = Set.of("busy", "throttled");
   private static final Set<ErrorCode> FINAL_WORDS =
       Set.of(ErrorCode.INVALID, ErrorCode.EXPIRED, ErrorCode.PRUNED);

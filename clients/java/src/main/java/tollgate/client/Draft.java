@@ -22,8 +22,10 @@ import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 import tollgate.schema.WholeText;
@@ -47,6 +49,9 @@ public final class Draft {
   private final List<PublicKey> signers = new ArrayList<>();
   private final List<SigningKey> keys = new ArrayList<>();
   private final List<SigningKey> funders = new ArrayList<>();
+  private final List<Signatory> accounts = new ArrayList<>();
+  private final List<PublicKey> willing = new ArrayList<>();
+  private @Nullable Owners change;
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
   private OptionalLong supply = OptionalLong.empty();
@@ -70,6 +75,29 @@ public final class Draft {
   public Draft signedBy(SigningKey key) {
     keys.add(key);
     return coSigner(key.publicKey());
+  }
+
+  /** Adds an account as a signer. Those of its keys that are at hand sign now. */
+  public Draft signedBy(Signatory account) {
+    accounts.add(account);
+    keys.addAll(account.keys());
+    return coSigner(account.name());
+  }
+
+  /** Chooses an owner who will sign later, for an account whose keys at hand are too few. */
+  public Draft approver(PublicKey owner) {
+    willing.add(owner);
+    return this;
+  }
+
+  /**
+   * Replaces an account's owners, from the next cut on. Each new key must sign too, as with {@link
+   * Deployment#signedBy}.
+   */
+  public static Draft replacingOwners(Domain network, Signatory account, Owners next) {
+    Draft draft = new Draft(network, EmptyBlock.PROGRAM).signedBy(account);
+    draft.change = next;
+    return draft;
   }
 
   /** Adds a sponsor who also agrees to what the program draws from their purses. */
@@ -230,6 +258,12 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
+    for (Signatory account : accounts) {
+      intent = account.approving(intent, willing);
+    }
+    if (change != null) {
+      intent = intent.changingTo(change);
+    }
     if (ceiling.isPresent()) {
       intent = intent.withCeiling(ceiling.getAsLong());
     } else if (!hasNoCeiling && awaitsOnlyFuel(intent)) {
@@ -242,7 +276,7 @@ public final class Draft {
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey key : keys) {
-      deployment = deployment.signedBy(key);
+      deployment = intent.keys().contains(key.publicKey()) ? deployment.signedBy(key) : deployment;
     }
     for (SigningKey key : funders) {
       deployment = deployment.fundedBy(key);

@@ -38,6 +38,7 @@ import tollgate.protocol.Receipt;
 import tollgate.schema.Asset;
 import tollgate.schema.AssetBalances;
 import tollgate.schema.Balances;
+import tollgate.schema.CertifiedOwners;
 import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
@@ -236,6 +237,24 @@ public final class ValidatorApi {
   /** A purse's one account in an asset other than the token, which may be empty. */
   public CompletableFuture<AssetBalances> balance(Hash address, Hash asset, long minHeight) {
     return accounts(address, "&asset=" + asset, Heights.from(minHeight), List.of(asset)::equals);
+  }
+
+  /** Who signs for the account whose main purse has that address. */
+  public CompletableFuture<CertifiedOwners> owners(Hash address, long minHeight) {
+    Heights heights = Heights.from(minHeight);
+    Call call = Call.get(Subject.purse(address).path() + "/owners?" + heights.parameters());
+    return certified(
+        binary(call, 0, CertifiedOwners::decode),
+        claim -> {
+          believe(
+              claim,
+              claim.proof().address().equals(address)
+                  && heights.admit(claim.height())
+                  && claim.proof().isIn(claim.certified().checkpoint().stateRoot()));
+          CertifiedCheckpoint certified = verified(claim.certified());
+          recent(certified.checkpoint(), "list of owners");
+          return new CertifiedOwners(claim.proof(), certified);
+        });
   }
 
   /** A page of a purse's accounts. The first comes after {@link Hash#ZERO}. */

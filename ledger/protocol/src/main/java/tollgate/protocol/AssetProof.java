@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -19,7 +20,7 @@ public record AssetProof(
 
   /** A record's key in the tree, and the hash of its blob. */
   public record Entry(Hash key, Hash blob) {
-    private void encode(Encoder out) {
+    void encode(Encoder out) {
       out.hash(key).hash(blob);
     }
   }
@@ -29,7 +30,11 @@ public record AssetProof(
   }
 
   public static Hash treeKey(AssetAccount account) {
-    return withName(account, new Encoder()).digest();
+    return treeKey(AssetAccount.recordKey(account.asset(), account.purse()));
+  }
+
+  public static Hash treeKey(Hash recordKey) {
+    return withName(recordKey, new Encoder()).digest();
   }
 
   public static AssetProof decode(Decoder in) {
@@ -47,23 +52,35 @@ public record AssetProof(
 
   /** Whether the account is just so in the state with this root. The token has no such account. */
   public boolean isIn(Hash stateRoot) {
-    Hash key = treeKey(account);
-    Hash blob = withName(account, new Encoder().bool(false)).raw(account.toBytes()).digest();
+    boolean isAbsent = account.equals(AssetAccount.absent(account.asset(), account.purse()));
+    Hash recordKey = AssetAccount.recordKey(account.asset(), account.purse());
+    return !account.asset().equals(Movements.TOKEN)
+        && shows(recordKey, isAbsent ? null : account.toBytes(), branches, leaf, stateRoot);
+  }
+
+  /** Whether a way and a leaf show a record of one piece, or that there is none. */
+  static boolean shows(
+      Hash recordKey,
+      byte @Nullable [] record,
+      List<BalanceProof.Branch> branches,
+      List<Entry> leaf,
+      Hash stateRoot) {
+    Hash key = treeKey(recordKey);
     boolean isInLeaf =
-        account.equals(AssetAccount.absent(account.asset(), account.purse()))
+        record == null
             ? leaf.stream().noneMatch(entry -> entry.key().equals(key))
-            : leaf.contains(new Entry(key, blob));
+            : leaf.contains(
+                new Entry(
+                    key, withName(recordKey, new Encoder().bool(false)).raw(record).digest()));
     Encoder out = new Encoder(1024).u8(StateTree.LEAF_TAG);
     leaf.forEach(entry -> entry.encode(out));
     Hash leafHash = leaf.isEmpty() ? Hash.ZERO : out.digest();
     return isInLeaf
-        && !account.asset().equals(Movements.TOKEN)
         && StateTree.rootAbove(leafHash, StateTree.RECORDS, key, branches).equals(stateRoot);
   }
 
   /** As the store names the first piece of a record. Its blob says that no other follows. */
-  private static Encoder withName(AssetAccount account, Encoder out) {
-    Hash recordKey = AssetAccount.recordKey(account.asset(), account.purse());
+  private static Encoder withName(Hash recordKey, Encoder out) {
     return out.u8(RECORD_KIND).hash(recordKey).fixed64(0);
   }
 }

@@ -13,7 +13,10 @@ import tollgate.crypto.SignatureMemo;
 import tollgate.crypto.Signatures;
 import tollgate.crypto.Signed;
 
-/** A deployment for this network, signed by all its signers, who may spend all its purses. */
+/**
+ * A deployment for this network, signed by all its keys, whose signers may spend all its purses.
+ * Whether those keys still sign for them is for {@link Authority} to say.
+ */
 public final class Authorized {
   private final Deployment deployment;
   private final Parties parties;
@@ -24,7 +27,7 @@ public final class Authorized {
   /** A deployment whose signatures stand in a longer list, from place {@code first} on. */
   private record Unverified(Deployment deployment, int first) {
     Verdict<Authorized> judge(BitSet valid) {
-      List<PublicKey> signers = deployment.intent().signers();
+      List<PublicKey> signers = deployment.intent().keys();
       int bad = valid.nextClearBit(first) - first;
       return bad < signers.size()
           ? new Invalid.BadSignature(signers.get(bad)).verdict()
@@ -120,15 +123,16 @@ public final class Authorized {
     if (checkUnsigned(deployment, network) instanceof Verdict.Rejected<Deployment>(Invalid why)) {
       return why.verdict();
     }
-    for (int i = 0; i < intent.signers().size(); i++) {
+    List<PublicKey> keys = intent.keys();
+    for (int i = 0; i < keys.size(); i++) {
       if (deployment.signature(i).length() == 0) {
-        return new Invalid.MissingSignature(intent.signers().get(i)).verdict();
+        return new Invalid.MissingSignature(keys.get(i)).verdict();
       }
     }
     Unverified unverified = new Unverified(deployment, toVerify.size());
     Bytes statement = Bytes.wrap(deployment.statement().toBytes());
-    for (int i = 0; i < intent.signers().size(); i++) {
-      toVerify.add(new Signed(intent.signers().get(i), statement, deployment.signature(i)));
+    for (int i = 0; i < keys.size(); i++) {
+      toVerify.add(new Signed(keys.get(i), statement, deployment.signature(i)));
     }
     return new Verdict.Valid<>(unverified);
   }

@@ -34,7 +34,7 @@ public final class Deployment {
   }
 
   private final Intent intent;
-  // One for each signer, and empty until that signer has signed.
+  // One for each of the intent's keys, and empty until that key has signed.
   private final List<Bytes> signatures;
   // Empty when the program goes by its hash alone.
   private final Bytes programBytes;
@@ -55,7 +55,7 @@ public final class Deployment {
   public static Deployment unsigned(Intent intent) {
     return new Deployment(
         intent,
-        Collections.nCopies(intent.signers().size(), Bytes.EMPTY),
+        Collections.nCopies(intent.keys().size(), Bytes.EMPTY),
         Bytes.EMPTY,
         null,
         Origin.OWN);
@@ -80,7 +80,7 @@ public final class Deployment {
     Intent intent = Intent.decode(in);
     // An intent has only one encoding, so these are the bytes that it would write.
     Hash id = in.hashSince(start, Intent.HASH_TAG);
-    Bytes[] signatures = new Bytes[intent.signers().size()];
+    Bytes[] signatures = new Bytes[intent.keys().size()];
     for (int i = 0; i < signatures.length; i++) {
       signatures[i] = in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY;
     }
@@ -217,7 +217,7 @@ public final class Deployment {
 
   /** Adds one signature that was made elsewhere, unchecked. */
   public Deployment withSignature(PublicKey signer, Bytes signature) {
-    int index = intent.signers().indexOf(signer);
+    int index = intent.keys().indexOf(signer);
     if (index < 0) {
       throw new MalformedException("key " + signer + " is not a signer of this deployment");
     }
@@ -231,7 +231,7 @@ public final class Deployment {
   public List<PublicKey> awaitedSigners() {
     return IntStream.range(0, signatures.size())
         .filter(i -> signatures.get(i).length() == 0)
-        .mapToObj(intent.signers()::get)
+        .mapToObj(intent.keys()::get)
         .toList();
   }
 
@@ -240,8 +240,8 @@ public final class Deployment {
     byte[] statement = statement().toBytes();
     return IntStream.range(0, signatures.size())
         .filter(i -> signatures.get(i).length() > 0)
-        .filter(i -> !intent.signers().get(i).verifies(statement, signatures.get(i).array()))
-        .mapToObj(intent.signers()::get)
+        .filter(i -> !intent.keys().get(i).verifies(statement, signatures.get(i).array()))
+        .mapToObj(intent.keys()::get)
         .toList();
   }
 

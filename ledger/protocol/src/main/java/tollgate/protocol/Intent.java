@@ -1,8 +1,13 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -20,8 +25,6 @@ import tollgate.kernel.Limits;
  * @param arguments ground data in the kernel's encoding, read only when the program is known
  * @param signers all must sign; the first is the deployer, and any that no purse needs only consent
  * @param purses the payer of the fuel, then the program's purse parameters
- * @param ceiling the most that the paying purse puts up: fuel, draws and deposit together. What any
- *     other purse puts up follows from the program and its arguments
  */
 public record Intent(
     Domain domain,
@@ -32,13 +35,11 @@ public record Intent(
     List<PublicKey> signers,
     List<Purse> purses,
     List<Import> imports,
-    OptionalLong ceiling) {
+    Clauses clauses) {
   public static final int VERSION = 1;
 
   /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
   public static final int CLAUSES_VERSION = 2;
-
-  private static final int CEILING_CLAUSE = 1;
 
   /** The signers of a deployment. */
   public static final int SIGNERS_MAX = 16;
@@ -58,7 +59,18 @@ public record Intent(
     Require.count(signers, 1, SIGNERS_MAX, "signers");
     Require.count(purses, 1, PURSES_MAX, "purses");
     Require.count(imports, 0, IMPORTS_MAX, "imports");
-    Require.that(ceiling.orElse(0) >= 0, "a ceiling is not negative");
+    Require.that(
+        clauses.approvers().isEmpty() || clauses.approvers().size() == signers.size(),
+        "approvers are listed for each signer");
+    Require.count(clauses.keysFor(signers), 1, SIGNERS_MAX, "signatures");
+    if (clauses.change().isPresent()) {
+      Owners next = clauses.change().get();
+      Require.that(
+          next.name().equals(signers.getFirst())
+              && next.version() > 0
+              && program.equals(EmptyBlock.PROGRAM.hash()),
+          "a change of owners is the first signer's, and runs the empty block");
+    }
     for (int i = 1; i < signers.size(); i++) {
       Require.that(signers.indexOf(signers.get(i)) == i, "a signer is listed twice");
     }
@@ -82,36 +94,79 @@ public record Intent(
     List<PublicKey> signers = in.list(SIGNERS_MAX, PublicKey::decode);
     List<Purse> purses = in.list(PURSES_MAX, next -> Purse.decode(next, signers));
     List<Import> imports = in.list(IMPORTS_MAX, Import::decode);
-    OptionalLong ceiling = version == VERSION ? OptionalLong.empty() : decodeClauses(in);
-    return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, ceiling);
-  }
-
-  private static OptionalLong decodeClauses(Decoder in) {
-    Require.that(in.nat() == 1 && in.u8() == CEILING_CLAUSE, "the only known clause is a ceiling");
-    return OptionalLong.of(in.nat());
+    Clauses clauses = version == VERSION ? Clauses.NONE : Clauses.decode(in);
+    return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, clauses);
   }
 
   public int version() {
-    return ceiling.isPresent() ? CLAUSES_VERSION : VERSION;
+    return clauses.count() > 0 ? CLAUSES_VERSION : VERSION;
   }
 
-  /** The same with a ceiling, and so with another id. It needs rules 8. */
+  public OptionalLong ceiling() {
+    return clauses.ceiling();
+  }
+
+  /** The first signer's next owners, if it replaces them. */
+  public Optional<Owners> change() {
+    return clauses.change();
+  }
+
+  /** Whether it names any account's owners, who sign for it or are to. */
+  public boolean concernsOwners() {
+    return !clauses.approvers().isEmpty() || change().isPresent();
+  }
+
+  /** The owners who sign for the signer at an index. */
+  public List<Owner> approversOf(int signer) {
+    return clauses.approversOf(signer, signers);
+  }
+
+  /** The keys whose signatures it needs. They are its signers, unless it concerns owners. */
+  public List<PublicKey> keys() {
+    return clauses.keysFor(signers);
+  }
+
+  /** The signers for which a key's signature counts. */
+  public List<PublicKey> signersBehind(PublicKey key) {
+    return IntStream.range(0, signers.size())
+        .filter(i -> approversOf(i).stream().anyMatch(it -> it.key().equals(key)))
+        .mapToObj(signers::get)
+        .toList();
+  }
+
+  /** The same with a ceiling, and so with another id. Every clause needs rules 8. */
   public Intent withCeiling(long tokens) {
-    return new Intent(
-        domain,
-        window,
-        nonce,
-        program,
-        arguments,
-        signers,
-        purses,
-        imports,
-        OptionalLong.of(tokens));
+    return with(new Clauses(OptionalLong.of(tokens), clauses.approvers(), change()));
+  }
+
+  /** The same, with some of a signer's owners signing for it. */
+  public Intent approvedBy(PublicKey signer, Collection<Owner> owners) {
+    Require.that(signers.contains(signer) && !owners.isEmpty(), "owners sign for a signer");
+    List<Owner> sorted = owners.stream().sorted(Comparator.comparing(Owner::key)).toList();
+    if (sorted.equals(approversOf(signers.indexOf(signer)))) {
+      return this;
+    }
+    List<List<Owner>> all =
+        new ArrayList<>(
+            clauses.approvers().isEmpty()
+                ? Collections.nCopies(signers.size(), List.of())
+                : clauses.approvers());
+    all.set(signers.indexOf(signer), sorted);
+    return with(new Clauses(ceiling(), all, change()));
+  }
+
+  /** The same, replacing its first signer's owners. Its program must be the {@link EmptyBlock}. */
+  public Intent changingTo(Owners next) {
+    return with(new Clauses(ceiling(), clauses.approvers(), Optional.of(next)));
+  }
+
+  private Intent with(Clauses other) {
+    return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, other);
   }
 
   /** Whether its signers agreed that the paying purse may put up so many tokens. */
   public boolean letsPayerPutUp(long tokens) {
-    return tokens <= ceiling.orElse(Long.MAX_VALUE);
+    return tokens <= ceiling().orElse(Long.MAX_VALUE);
   }
 
   public Encoder encode(Encoder out) {
@@ -124,7 +179,7 @@ public record Intent(
         .list(signers, PublicKey::encode)
         .list(purses, (purse, next) -> purse.encode(next, signers))
         .list(imports, Import::encode);
-    return ceiling.isEmpty() ? out : out.nat(1).u8(CEILING_CLAUSE).nat(ceiling.getAsLong());
+    return version() == VERSION ? out : clauses.encode(out);
   }
 
   public Bytes toBytes() {
@@ -197,15 +252,7 @@ public record Intent(
 
     public Intent build() {
       return new Intent(
-          domain,
-          window,
-          nonce,
-          program,
-          arguments,
-          signers,
-          purses,
-          imports,
-          OptionalLong.empty());
+          domain, window, nonce, program, arguments, signers, purses, imports, Clauses.NONE);
     }
   }
 }

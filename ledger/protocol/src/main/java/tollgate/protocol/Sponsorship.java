@@ -2,6 +2,7 @@ package tollgate.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
@@ -17,14 +18,31 @@ import tollgate.kernel.ProgramCodec;
 public final class Sponsorship {
   private Sponsorship() {}
 
-  /** Whether a key owns the purse that pays the fuel, and the caller does not. */
+  /** Whether a key signs for an owner of the purse that pays the fuel, and the caller is none. */
   public static boolean isSponsor(Intent intent, PublicKey key) {
+    return intent.signersBehind(key).stream().anyMatch(signer -> sponsors(intent, signer));
+  }
+
+  private static boolean sponsors(Intent intent, PublicKey key) {
     List<PublicKey> owners = intent.purses().getFirst().policy().keys();
     return owners.contains(key) && !owners.contains(intent.signers().getFirst());
   }
 
   /** What a key's signature would give beyond the fuel and the deposit, if anything. */
   public static Optional<String> excess(Deployment deployment, PublicKey key) {
+    return forEachSigner(deployment, key, signer -> asSponsor(deployment, signer));
+  }
+
+  /** One signature counts for every account for which the intent lists its key. */
+  private static Optional<String> forEachSigner(
+      Deployment deployment, PublicKey key, Function<PublicKey, Optional<String>> excess) {
+    Intent intent = deployment.intent();
+    List<PublicKey> signers =
+        intent.keys().contains(key) ? intent.signersBehind(key) : List.of(key);
+    return signers.stream().flatMap(it -> excess.apply(it).stream()).findFirst();
+  }
+
+  private static Optional<String> asSponsor(Deployment deployment, PublicKey key) {
     Intent intent = deployment.intent();
     List<PublicKey> owners = intent.purses().getFirst().policy().keys();
     if (!owners.contains(key)) {
@@ -41,9 +59,13 @@ public final class Sponsorship {
    * the first signer, and nothing else, since whoever wrote the deployment chose the roles.
    */
   public static Optional<String> excessInAnyRole(Deployment deployment, PublicKey key) {
+    return forEachSigner(deployment, key, signer -> inAnyRole(deployment, signer));
+  }
+
+  private static Optional<String> inAnyRole(Deployment deployment, PublicKey key) {
     Intent intent = deployment.intent();
-    if (isSponsor(intent, key)) {
-      return excess(deployment, key);
+    if (sponsors(intent, key)) {
+      return asSponsor(deployment, key);
     }
     PublicKey first = intent.signers().getFirst();
     IntPredicate isJoint =
@@ -52,7 +74,10 @@ public final class Sponsorship {
           return policy.threshold() > 1 && policy.keys().contains(first);
         };
     if (first.equals(key)) {
-      return Optional.of("this key is the caller, so the program speaks for it");
+      return Optional.of(
+          intent.change().isPresent()
+              ? "it replaces the owners of an account that this key signs for"
+              : "this key is the caller, so the program speaks for it");
     }
     IntPredicate isOwn =
         purse -> intent.purses().get(purse).policy().keys().contains(key) && !isJoint.test(purse);

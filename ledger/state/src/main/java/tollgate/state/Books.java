@@ -27,7 +27,9 @@ import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
+import tollgate.protocol.Parties;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.runtime.Deployed;
@@ -158,6 +160,11 @@ record Books(
   /** Whether it has had a first receipt, and has yet to begin. */
   boolean isQueued(Hash id) {
     return queue.contains(id) || delayed.isQueued(id);
+  }
+
+  @Override
+  public Optional<String> lackOfAuthority(Intent intent) {
+    return new Signers(this).lackIn(intent, Parties.of(intent));
   }
 
   @Override

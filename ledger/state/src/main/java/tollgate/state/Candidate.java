@@ -3,11 +3,14 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
+import tollgate.machine.KeptId;
 import tollgate.machine.Machine;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
@@ -17,6 +20,7 @@ import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
@@ -76,7 +80,9 @@ record Candidate(
       pins[i] = imports.get(i).pin();
     }
     Bytes kept = call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
-    return new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
+    DirectCall ready = new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
+    Optional<Owners> change = call.intent().change();
+    return change.isPresent() ? ready.replacingOwners(change.get().toRecord(call.payer())) : ready;
   }
 
   /** The part of its demand that is tokens. */
@@ -90,12 +96,17 @@ record Candidate(
   /**
    * Why it asks more of its payer than was signed for, if it does, by a tag that all clients read.
    */
-  @Nullable Refusal refusalByCeiling() {
-    return call.intent().letsPayerPutUp(demand.tokens(0))
+  @Nullable Refusal refusalByCeiling(Tariff tariff) {
+    // It put up the deposit for its id when it was queued.
+    boolean hasKeptId =
+        waited.isQueued() && call.intent().window().takesDepositAt(waited.sinceMs());
+    long earlier = hasKeptId ? tariff.tokensFor(KeptId.UNITS) : 0;
+    long tokens = Math.max(demand.tokens(0), demand.tokens(0) + earlier);
+    return call.intent().letsPayerPutUp(tokens)
         ? null
         : new Refusal.NoRoom(
             "the "
-                + demand.tokens(0)
+                + tokens
                 + " tokens that this asks of its payer under the signed ceiling of "
                 + call.intent().ceiling().orElseThrow());
   }

@@ -8,6 +8,7 @@ import tollgate.machine.Contents;
 import tollgate.protocol.AssetProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
+import tollgate.protocol.OwnersProof;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.asset.Issue;
@@ -38,4 +39,7 @@ public interface Contracts {
 
   /** The way to where an account's record belongs. It proves the account only if that is true. */
   AssetProof prove(AssetAccount account);
+
+  /** Who signs for an address. */
+  OwnersProof proveOwners(Hash address);
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -96,7 +97,9 @@ final class CutRun {
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     QueueTurn turn = new QueueTurn(books, cut, pricing);
     delayed.addAll(turn.candidates());
-    Entries entries = new Entries(books, cut, pricing, turn.weight());
+    Signers signers = new Signers(books);
+    delayed.removeIf(waiting -> dismissIfRevoked(waiting, signers));
+    Entries entries = new Entries(books, cut, pricing, signers, turn.weight());
     List<Candidate> fair =
         Intake.lightPayersFirst(
             MergeOrder.of(delayed, entries.candidates(workers, dropped), cut.height()),
@@ -125,6 +128,18 @@ final class CutRun {
     QueueLoad queue = new QueueLoad(books.queuedBytes(), putOff);
     return new Applied(
         checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks(), queue);
+  }
+
+  /** One that waits loses its place with its keys. It gets a receipt only if it has had a first. */
+  private boolean dismissIfRevoked(Candidate waiting, Signers signers) {
+    Optional<String> lack = signers.lackIn(waiting.call().intent(), waiting.call().parties());
+    if (lack.isPresent() && waiting.waited().isQueued()) {
+      markJudged(waiting);
+      notRun.add(writer.refused(waiting, Signers.refusalFor(lack.get())));
+    } else if (lack.isPresent()) {
+      books.delayed().remove(waiting.id());
+    }
+    return lack.isPresent();
   }
 
   /**

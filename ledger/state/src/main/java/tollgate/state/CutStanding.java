@@ -94,7 +94,7 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
-    Refusal tooDear = candidate.refusalByCeiling();
+    Refusal tooDear = candidate.refusalByCeiling(books.machine().tariff());
     if (tooDear != null) {
       return refuse(tooDear);
     }

@@ -25,6 +25,8 @@ public record Dropped(int lane, Authorized entry, Reason reason) {
      * It would be refused or queued, and its payer lacks the deposit for its id. It may come again.
      */
     UNFUNDED,
+    /** Its keys do not sign for its signers now. It may come again. */
+    UNAUTHORIZED,
     /**
      * Its window had closed: so long ago that it may have been judged and forgotten, or else the
      * cut had no time to refuse it.

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.List;
+import java.util.Optional;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -39,6 +40,10 @@ final class DryRun {
             Wanted.allOf(call.intent().imports()),
             Candidate.Wait.none(timeMs - CutStanding.IMPORT_WAIT_MS_MAX),
             null);
+    Optional<String> lack = new Signers(books).lackIn(call.intent(), call.parties());
+    if (lack.isPresent()) {
+      return writer.refused(impatient, Signers.refusalFor(lack.get()));
+    }
     AssetDraws draws = new AssetDraws(books.services().assets(), List.of(impatient));
     Reservations room =
         new Reservations(

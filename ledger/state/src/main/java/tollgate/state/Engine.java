@@ -16,6 +16,7 @@ import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
@@ -57,6 +58,10 @@ public interface Engine {
   }
 
   /** Rules 3 queue nothing. */
+  default Optional<String> lackOfAuthority(Intent intent) {
+    return Optional.empty();
+  }
+
   default boolean isQueueFullFor(Hash payer) {
     return false;
   }

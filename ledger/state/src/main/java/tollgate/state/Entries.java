@@ -48,7 +48,7 @@ final class Entries {
   private final Pricing pricing;
   private final Intake intake;
   private final Lookahead lookahead = new Lookahead();
-  private final List<Dropped> tooNew = new ArrayList<>();
+  private final List<Dropped> unfit = new ArrayList<>();
   private final List<Surplus> surplus = new ArrayList<>();
   private final List<CheckedCut.Entry> entries = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
@@ -63,10 +63,10 @@ final class Entries {
   private final int[] laneIndexes;
   private final Dropped.@Nullable Reason[] reasons;
 
-  Entries(Books books, CheckedCut cut, Pricing pricing, int takenWeight) {
+  Entries(Books books, CheckedCut cut, Pricing pricing, Signers signers, int takenWeight) {
     this.books = books;
     this.wideFormulasFromMs = WideFormulas.fromMs(books);
-    this.cut = withoutTooNew(cut);
+    this.cut = withoutUnfit(cut, signers);
     this.pricing = pricing;
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
     this.intake =
@@ -103,15 +103,27 @@ final class Entries {
 
   /**
    * The release that these rules came with cannot read a newer program, and leaves its entry out of
-   * the cut. So it must weigh nothing here, and lend its program to no other entry.
+   * the cut. So it must weigh nothing here, and lend its program to no other entry. Nor may one
+   * that is not authorized, since anyone can name any payer in that way.
    */
-  private CheckedCut withoutTooNew(CheckedCut whole) {
+  private CheckedCut withoutUnfit(CheckedCut whole, Signers signers) {
+    signers.prefetch(whole);
     List<CheckedCut.Lane> lanes = new ArrayList<>(whole.lanes().size());
     for (CheckedCut.Lane lane : whole.lanes()) {
       List<CheckedCut.Entry> kept = new ArrayList<>(lane.entries().size());
       for (CheckedCut.Entry entry : lane.entries()) {
+        Authorized signed = entry.authorized();
         if (books.rules().isTooNew(entry)) {
-          tooNew.add(new Dropped(lane.index(), entry.authorized(), Dropped.Reason.INVALID));
+          unfit.add(new Dropped(lane.index(), entry.authorized(), Dropped.Reason.INVALID));
+        } else if (signers.lackIn(signed.deployment().intent(), signed.parties()).isPresent()) {
+          boolean isCopy =
+              books.isJudged(signed.id(), signed.deployment().window())
+                  || books.isDelayed(signed.id());
+          unfit.add(
+              new Dropped(
+                  lane.index(),
+                  signed,
+                  isCopy ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNAUTHORIZED));
         } else {
           kept.add(entry);
         }
@@ -123,7 +135,7 @@ final class Entries {
 
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
-    dropped.addAll(tooNew);
+    dropped.addAll(unfit);
     Intake.Lanes sharers =
         books.has(SHARES_BY_LANE) ? new Intake.Lanes(laneIndexes, this::dropIfDead) : null;
     BitSet crowdedOut = intake.crowdedOut(entries, cut.height(), sharers, workers);

@@ -11,6 +11,7 @@ import tollgate.machine.state.RecordSource;
 import tollgate.protocol.AssetProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
+import tollgate.protocol.OwnersProof;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.Services;
@@ -88,6 +89,11 @@ final class HeldHeight implements Contracts {
   @Override
   public AssetProof prove(AssetAccount account) {
     return view.prove(account);
+  }
+
+  @Override
+  public OwnersProof proveOwners(Hash address) {
+    return view.proveOwners(address);
   }
 
   /** Lets go of the programs and records that reads have loaded. */

@@ -28,6 +28,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
+import tollgate.protocol.OwnersProof;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
@@ -257,6 +258,13 @@ public final class Ledger implements Contracts {
     }
   }
 
+  @Override
+  public OwnersProof proveOwners(Hash address) {
+    try (LedgerView view = view()) {
+      return view.proveOwners(address);
+    }
+  }
+
   /** Whether the id was accepted or refused, if its window is soon to close or has just done so. */
   public boolean isJudged(Hash id) {
     return commons.judged().contains(id);
@@ -296,6 +304,11 @@ public final class Ledger implements Contracts {
   /** Whether a payer has so much waiting for a turn that doors should take no more from it. */
   public boolean isQueueFullFor(Hash payer) {
     return engine().isQueueFullFor(payer);
+  }
+
+  /** Why an intent's keys could not sign for its signers in the next cut, if so. */
+  public Optional<String> lackOfAuthority(Intent intent) {
+    return engine().lackOfAuthority(intent);
   }
 
   /** As in {@link QueueLoad#bytesByLane}. */

@@ -5,6 +5,7 @@ import tollgate.kernel.service.AssetAccount;
 import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.OwnersProof;
 import tollgate.state.store.NodeLog;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.StoreView;
@@ -42,6 +43,10 @@ public final class LedgerView implements AutoCloseable {
   /** The way to where an account's record belongs. It proves the account only if that is true. */
   public AssetProof prove(AssetAccount account) {
     return store.prove(account);
+  }
+
+  public OwnersProof proveOwners(Hash address) {
+    return store.proveOwners(address);
   }
 
   /** What a {@link Restorer} starts from. It and the chunks are the same bytes everywhere. */

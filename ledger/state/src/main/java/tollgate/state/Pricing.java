@@ -145,7 +145,7 @@ final class Pricing {
   }
 
   private Deposit directDeposit(DirectCall call) {
-    long units = DirectCall.depositUnits(call.instance(), call.intent());
+    long units = call.depositUnits();
     return new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
   }
 

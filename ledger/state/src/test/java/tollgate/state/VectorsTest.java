@@ -38,11 +38,13 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Effects;
+import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Finality;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
@@ -146,6 +148,21 @@ class VectorsTest {
     add(
         "key 0 pays from purse 0, under a ceiling of 300",
         Deployment.unsigned(plain.withCeiling(300)).fundedBy(key(0)));
+
+    Owners second = Owners.first(user(0)).replacedBy(1, List.of(user(1)));
+    Intent change =
+        Intent.builder(NETWORK, EmptyBlock.PROGRAM.hash(), window, 1)
+            .signer(user(0))
+            .purse(PURSES.getFirst())
+            .build()
+            .approvedBy(user(0), second.keys())
+            .changingTo(second.replacedBy(2, List.of(user(1), user(2))));
+    add(
+        "key 1, which has replaced key 0, makes that account's owners both of keys 1 and 2",
+        Deployment.unsigned(change)
+            .withProgram(Bytes.wrap(EmptyBlock.PROGRAM.bytes()))
+            .fundedBy(key(1))
+            .fundedBy(key(2)));
   }
 
   private void add(String what, Deployment deployment) {

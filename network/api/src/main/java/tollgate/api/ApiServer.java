@@ -168,6 +168,7 @@ public final class ApiServer implements AutoCloseable {
     LedgerReads reads = new LedgerReads(validator, watchers);
     new LedgerRoutes(reads).addTo(router);
     new AssetRoutes(reads).addTo(router);
+    new OwnerRoutes(reads).addTo(router);
     new TermsRoutes(reads, validator).addTo(router);
     new ServiceRoute(reads).addTo(router);
     new DryRunRoute(reads, validator.network().domain()).addTo(router);

@@ -174,6 +174,7 @@ class ApiTest {
     assertThat(
             api.get(holder + "/assets").json().get("accounts").list(it -> it.get("balance").nat()))
         .containsExactly(7L);
+    assertThat(api.get(holder + "/owners").json().get("version").nat()).isZero();
     assertThat(api.get(holder + "/assets?asset=" + Hash.ZERO).status()).isEqualTo(400);
     assertThat(api.follow("/v1/assets/" + coin + "/events?cursor=0").next().get("id").hash())
         .isEqualTo(minted.get("id").hash());

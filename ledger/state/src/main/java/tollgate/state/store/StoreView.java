@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.AssetAccount;
+import tollgate.kernel.service.SignerRecord;
 import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
+import tollgate.protocol.OwnersProof;
 import tollgate.protocol.StateTree;
 
 /**
@@ -60,11 +63,22 @@ public final class StoreView implements AutoCloseable {
 
   public AssetProof prove(AssetAccount account) {
     List<AssetProof.Entry> leaf = new ArrayList<>();
+    return new AssetProof(account, wayToRecord(AssetProof.treeKey(account), leaf), leaf);
+  }
+
+  public OwnersProof proveOwners(Hash address) {
+    Hash key = SignerRecord.keyOf(address);
+    byte[] record = get(RecordKind.SERVICES, key);
+    List<AssetProof.Entry> leaf = new ArrayList<>();
+    List<BalanceProof.Branch> way = wayToRecord(AssetProof.treeKey(key), leaf);
+    return new OwnersProof(address, record == null ? Bytes.EMPTY : Bytes.wrap(record), way, leaf);
+  }
+
+  private List<BalanceProof.Branch> wayToRecord(Hash treeKey, List<AssetProof.Entry> leaf) {
     ObjIntConsumer<Page> add =
         (page, at) ->
             leaf.add(new AssetProof.Entry(page.keyAt(at), Hash.read(page.body, at + Hash.BYTES)));
-    return new AssetProof(
-        account, read(() -> wayTo(Section.RECORDS, AssetProof.treeKey(account), add)), leaf);
+    return read(() -> wayTo(Section.RECORDS, treeKey, add));
   }
 
   public byte[] manifest() {

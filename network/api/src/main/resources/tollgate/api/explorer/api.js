@@ -11,6 +11,7 @@
  * @typedef {{purse: string, asset: string, kind: string, amount: Tokens, counterparty?: string}} Item
  * @typedef {{name: string, isFreezable: boolean, service: Name, issuer: string, supply: Tokens, held: Tokens, height: number}} Asset
  * @typedef {{accounts: {asset: string, balance: Tokens, held: Tokens, isFrozen: boolean}[], more: boolean}} Accounts
+ * @typedef {{threshold: number, owners: {key: string, serial: number}[]}} Owners
  *
  * @typedef {object} Receipt
  * @property {string} id
@@ -128,6 +129,8 @@ export const api = {
   /** @param {string} address */
   assetsOf: (address) =>
     /** @type {Promise<Accounts>} */ (get(pathOf("purses", address, "assets"))),
+  /** @param {string} address */
+  ownersOf: (address) => /** @type {Promise<Owners>} */ (get(pathOf("purses", address, "owners"))),
   /** @param {string} id */
   asset: (id) => /** @type {Promise<Asset>} */ (get(pathOf("assets", id))),
   /** @param {Name} name */

@@ -148,6 +148,21 @@ export async function pursePage(address) {
   return (await describePurse(address)).parts;
 }
 
+/**
+ * Nothing while the address has its first key.
+ * @param {string} address
+ */
+async function ownersCard(address) {
+  const found = await ifCurrent(ifKnown(api.ownersOf(address)));
+  if (!found?.owners.length) return undefined;
+  const rows = found.owners.map(({ key, serial }) => [el("code", key), count(serial)]);
+  return card(
+    "Owners",
+    el("p.note", `Its keys have been replaced. Any ${found.threshold} of these sign for it now.`),
+    table(["Key", "#Since change"], rows),
+  );
+}
+
 /** @param {string} address */
 async function describePurse(address) {
   const purse = await ifCurrent(api.purse(address));
@@ -170,7 +185,7 @@ async function describePurse(address) {
     isProgram(program) && el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
   ]);
-  const assets = await assetsCard(address);
+  const [assets, owners] = await Promise.all([assetsCard(address), ownersCard(address)]);
   const isUsed =
     purse.balance > 0 || assets !== undefined || purse.held > 0 || history.newest.length > 0;
   const parts = [
@@ -182,6 +197,7 @@ async function describePurse(address) {
       figure("Held in terms", count(purse.held)),
       figure("As of cut", count(purse.height)),
     ),
+    owners,
     assets,
     holdings.length > 0 &&
       card(

@@ -24,6 +24,8 @@ public record Unavailable(Reason reason, String message) {
     TOO_EARLY,
     /** The rules in force do not take it, and later ones may. */
     LATER_RULES,
+    /** Its keys do not sign for its signers at this validator's height. */
+    NOT_AUTHORIZED,
     /** A read named a height that this validator does not hold. */
     HEIGHT_GONE
   }

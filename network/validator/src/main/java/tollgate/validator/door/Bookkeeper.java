@@ -45,7 +45,7 @@ final class Bookkeeper {
   void onOthersBlock(CheckedBlock block) {
     for (Entry entry : block.entries()) {
       if (entry.authorized().deployment().window().untilMs() >= executor.executedTimeMs()) {
-        gate.onEntered(claimOf(entry), block.lane());
+        gate.onEntered(unconfirmedClaimOf(entry), block.lane());
       }
     }
   }
@@ -80,7 +80,10 @@ final class Bookkeeper {
                 ? gate.onQueued(id)
                 : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
         if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-          Claim claim = flown.isPresent() ? flown.get() : claimOf(entry);
+          Claim claim =
+              flown
+                  .filter(it -> it.payer().equals(entry.authorized().payer()))
+                  .orElseGet(() -> claimOf(entry));
           Receipt run = ran.remove(id);
           onJudged(claim, run, overdrawn.contains(id));
           if (run == null || claim.isDear()) {
@@ -135,6 +138,14 @@ final class Bookkeeper {
       }
     }
     return counts;
+  }
+
+  /** Anyone can claim to sign for an account, so until a cut agrees it counts as a stranger's. */
+  private Claim unconfirmedClaimOf(Entry entry) {
+    Claim claim = claimOf(entry);
+    return entry.authorized().deployment().intent().concernsOwners()
+        ? new Claim(claim.id(), claim.id(), claim.cost())
+        : claim;
   }
 
   /** Any lane can attach a program that the ledger has, so its payer is not charged for that. */

@@ -324,7 +324,9 @@ public final class Door {
         metrics.count(Denial.PAYER_QUEUED.count, why.equals(Denial.PAYER_QUEUED.answer) ? 1 : 0);
         boolean isUnfunded = why.reason() == Unavailable.Reason.SHORT_OF_FUNDS;
         metrics.count(Count.DENIED_UNFUNDED, isUnfunded ? 1 : 0);
-        if (isUnfunded || why.reason() == Unavailable.Reason.LATER_RULES) {
+        if (isUnfunded
+            || why.reason() == Unavailable.Reason.LATER_RULES
+            || why.reason() == Unavailable.Reason.NOT_AUTHORIZED) {
           lane.gate().connections.onFailed(source);
         }
       }

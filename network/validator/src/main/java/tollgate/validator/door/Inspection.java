@@ -74,6 +74,11 @@ sealed interface Inspection {
     if (ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
+    Optional<String> lack = ledger.lackOfAuthority(deployment.intent());
+    if (lack.isPresent()) {
+      Unavailable why = new Unavailable(Unavailable.Reason.NOT_AUTHORIZED, lack.get());
+      return new Answered(submission, new Admission.NotAdmitted(why));
+    }
     if (ledger.remembersTooMany()) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.IDS.answer));
     }

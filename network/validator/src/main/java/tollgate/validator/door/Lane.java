@@ -50,6 +50,8 @@ public final class Lane {
   private static final Unavailable UNFUNDED =
       new Unavailable(
           Reason.SHORT_OF_FUNDS, "its payer lacked the deposit that its long window takes");
+  private static final Unavailable REVOKED =
+      new Unavailable(Reason.NOT_AUTHORIZED, "its signers' owners changed while it waited");
   private static final Unavailable UNFIT =
       new Unavailable(Reason.BUSY, "the rules changed while it waited; send it again");
 
@@ -377,6 +379,7 @@ public final class Lane {
       }
       case CROWDED_OUT, EARLY -> onCrowdedOut(pending);
       case UNFUNDED -> mempool.withdraw(pending, UNFUNDED);
+      case UNAUTHORIZED -> mempool.withdraw(pending, REVOKED);
       case INVALID -> mempool.withdraw(pending, UNFIT);
       case STALE -> mempool.withdraw(pending, OVERDUE);
     }

@@ -25,7 +25,8 @@ public final class LaterRules {
     }
     if (deployment.intent().version() > rules.intentVersionMax()) {
       return notYet(
-          "it has a ceiling, which this network's rules %d do not read".formatted(rules.version()));
+          "it has a ceiling or names an account's owners, which this network's rules %d do not read"
+              .formatted(rules.version()));
     }
     int version =
         deployment.programBytes().map(Bytes::array).map(it -> Byte.toUnsignedInt(it[0])).orElse(0);

@@ -33,6 +33,7 @@ public final class Commands {
           new Entry("committee", CommitteeCommand.class),
           new Entry("address", AddressCommand.class),
           new Entry("key", KeyCommand.class),
+          new Entry("account", AccountCommand.class),
           new Entry("purse", PurseCommand.class));
 
   private Commands() {}
@@ -44,6 +45,7 @@ public final class Commands {
 
   private static boolean sends(CommandSpec part) {
     return part.userObject() instanceof Sending
-        || part.mixins().values().stream().anyMatch(Commands::sends);
+        || part.mixins().values().stream().anyMatch(Commands::sends)
+        || part.subcommands().values().stream().anyMatch(it -> sends(it.getCommandSpec()));
   }
 }

@@ -29,6 +29,8 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Invalid;
+import tollgate.protocol.Owner;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Verdict;
 import tollgate.prover.Inspection;
@@ -127,6 +129,16 @@ final class DeploymentFile {
             Powers.inJson(powers),
             "deposit",
             deposit,
+            "newOwners",
+            intent
+                .change()
+                .map(
+                    it ->
+                        Json.object(
+                            "threshold",
+                            it.threshold(),
+                            "keys",
+                            it.keys().stream().map(Owner::key).toList())),
             "ceiling",
             intent.ceiling().stream().boxed().findAny(),
             "canHold",
@@ -171,6 +183,16 @@ final class DeploymentFile {
                   + TextForm.ADDRESS.format(amount.purse())));
     }
     lines.addAll(powers);
+    if (intent.change().isPresent()) {
+      Owners next = intent.change().get();
+      lines.add(
+          row(
+              "replaces",
+              "the owners of "
+                  + TextForm.ADDRESS.format(next.address())
+                  + ", with all its purses and services"));
+      lines.addAll(AccountCommand.rows("then signed", next));
+    }
     lines.add(DepositQuote.describe(deposit, call));
     if (intent.ceiling().isPresent()) {
       lines.add(row("", "That ceiling is signed, and the ledger takes no more"));
@@ -178,7 +200,7 @@ final class DeploymentFile {
     lines.addAll(Cautions.of(call.program(), lockups));
     lines.addAll(ServiceTerms.of(call.instance()).rows(Shown::name));
     intent
-        .signers()
+        .keys()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));
     return lines;
   }

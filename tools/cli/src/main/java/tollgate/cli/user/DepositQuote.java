@@ -75,7 +75,9 @@ final class DepositQuote {
                   .get()
                   .tokensFor(DirectCall.depositUnits(call.instance(), call.intent().toBytes()))
               : need.deposit(tariff.get(), List.of(), _ -> true).tokens();
-      return Optional.of(tokens + forId);
+      long forOwners =
+          call.intent().change().map(it -> it.toRecord(call.payer()).addedUnits()).orElse(0L);
+      return Optional.of(tokens + forId + tariff.get().tokensFor(forOwners));
     }
     long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
     return target

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import tollgate.cli.Failure;
+import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
@@ -59,9 +60,27 @@ final class References {
     return development.isPresent() ? development.get() : KeyFile.read(file(reference, KEY_HELP));
   }
 
+  /** A key that signs for itself, or an account with its keys at hand. */
+  static Signatory signatory(String reference) throws IOException {
+    return isAccount(reference)
+        ? AccountFile.read(Path.of(reference))
+        : Signatory.of(key(reference));
+  }
+
+  static boolean isDeveloper(String reference) {
+    return DEVELOPER.matcher(reference).matches();
+  }
+
+  private static boolean isAccount(String reference) throws IOException {
+    return !isDeveloper(reference)
+        && JsonValue.read(file(reference, KEY_HELP), json -> json.get("format").text())
+            .equals(AccountFile.FORMAT);
+  }
+
+  /** An account's is its name. */
   static PublicKey publicKey(String reference) throws IOException {
     if (!isPasted(reference)) {
-      return key(reference).publicKey();
+      return signatory(reference).name();
     }
     PublicKey key = PublicKey.of(pasted(TextForm.PUBLIC_KEY, reference));
     // In hexadecimal an address looks the same, and no one could sign for it. This tells apart 15
@@ -77,19 +96,19 @@ final class References {
     if (isPasted(reference)) {
       throw Failure.usage("an address or a public key alone cannot spend. Expected: " + PURSE_HELP);
     }
-    Optional<SigningKey> owner = ownerOf(reference);
+    Optional<Signatory> owner = ownerOf(reference);
     return owner.isPresent()
-        ? Purse.of(owner.get().publicKey())
+        ? Purse.of(owner.get().name())
         : JsonValue.read(Path.of(reference), PurseFile::fromJson);
   }
 
   /** The key behind a purse, if the purse is named by its key. */
-  static Optional<SigningKey> ownerOf(String reference) throws IOException {
+  static Optional<Signatory> ownerOf(String reference) throws IOException {
     boolean isKey =
         developmentKey(reference).isPresent()
             || JsonValue.read(file(reference, ADDRESS_HELP), json -> json.get("format").text())
                 .equals(KeyFile.FORMAT);
-    return isKey ? Optional.of(key(reference)) : Optional.empty();
+    return isKey || isAccount(reference) ? Optional.of(signatory(reference)) : Optional.empty();
   }
 
   static Hash address(String reference) throws IOException {

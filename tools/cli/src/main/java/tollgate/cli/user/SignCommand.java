@@ -13,6 +13,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.crypto.SigningKey;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 
@@ -62,6 +63,22 @@ final class SignCommand implements Action {
     return OK;
   }
 
+  /** Of an account's keys, those that the deployment lists. If it lists none, signing says so. */
+  private static List<SigningKey> keysIn(List<String> references, Deployment deployment)
+      throws IOException {
+    List<SigningKey> found = new ArrayList<>();
+    for (String reference : references) {
+      List<SigningKey> all = References.signatory(reference).keys();
+      if (all.isEmpty()) {
+        throw Failure.usage("none of the keys of " + reference + " is here");
+      }
+      List<SigningKey> listed =
+          all.stream().filter(it -> deployment.intent().keys().contains(it.publicKey())).toList();
+      found.addAll(listed.isEmpty() ? all : listed);
+    }
+    return found;
+  }
+
   private Deployment signed(Deployment checked, Audit audit, Optional<Long> deposit)
       throws IOException, InterruptedException {
     Instant until = Instant.ofEpochMilli(checked.window().untilMs());
@@ -82,11 +99,11 @@ final class SignCommand implements Action {
       if (!deployment.id().equals(checked.id())) {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
-      for (String key : keys) {
-        deployment = sponsorLimit.coSign(deployment, References.key(key));
+      for (SigningKey key : keysIn(keys, deployment)) {
+        deployment = sponsorLimit.coSign(deployment, key);
       }
-      for (String key : sponsors) {
-        deployment = SponsorLimit.sponsor(deployment, References.key(key));
+      for (SigningKey key : keysIn(sponsors, deployment)) {
+        deployment = SponsorLimit.sponsor(deployment, key);
       }
       if (deposit.isEmpty()) {
         sponsorLimit.checkUnknownDeposit(checked, deployment);

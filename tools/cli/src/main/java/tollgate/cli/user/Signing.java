@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +15,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Draft;
+import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
@@ -22,6 +24,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 
@@ -47,6 +50,12 @@ final class Signing {
       paramLabel = "PUBLIC_KEY",
       description = "Someone who will sign later. A joint purse's owners need no listing.")
   List<String> coSigners = List.of();
+
+  @Option(
+      names = "--approver",
+      paramLabel = "PUBLIC_KEY",
+      description = "Which of an account's owners will sign later, if too few keys are here.")
+  List<String> approvers = List.of();
 
   @Option(
       names = "--payer",
@@ -76,10 +85,24 @@ final class Signing {
   @Nullable String validFor;
 
   /** The keys at hand, those who will sign later, and the purses by the program's names. */
-  record Party(List<SigningKey> keys, List<PublicKey> coSigners, Map<String, Purse> purses) {
+  record Party(
+      List<Signatory> keys,
+      List<PublicKey> coSigners,
+      Map<String, Purse> purses,
+      Optional<Signatory> successor) {
+    /** With the caller's next owners, and those of their keys that are at hand. */
+    Party replacingOwners(Signatory next) {
+      return new Party(keys, coSigners, purses, Optional.of(next));
+    }
+
+    List<SigningKey> allKeys() {
+      return Stream.concat(keys.stream(), successor.stream())
+          .flatMap(it -> it.keys().stream())
+          .toList();
+    }
+
     Hash caller() {
-      return Purse.of(keys.isEmpty() ? coSigners.getFirst() : keys.getFirst().publicKey())
-          .address();
+      return Purse.of(keys.isEmpty() ? coSigners.getFirst() : keys.getFirst().name()).address();
     }
 
     /** Whether a key that was named as the payer would call, though others take part. */
@@ -88,14 +111,17 @@ final class Signing {
       if (keys.isEmpty() || payer == null || !payer.address().equals(caller())) {
         return false;
       }
-      PublicKey first = keys.getFirst().publicKey();
+      PublicKey first = keys.getFirst().name();
       return coSigners.stream().anyMatch(it -> !it.equals(first))
           || purses.values().stream().anyMatch(it -> !it.policy().keys().contains(first));
     }
 
     boolean awaitsSigners() {
-      List<PublicKey> atHand = keys.stream().map(SigningKey::publicKey).toList();
+      List<PublicKey> atHand = keys.stream().map(Signatory::name).toList();
+      List<PublicKey> newcomers = successor.map(it -> it.owners().newcomers()).orElse(List.of());
       return !atHand.containsAll(coSigners)
+          || !keys.stream().allMatch(Signatory::isComplete)
+          || !allKeys().stream().map(SigningKey::publicKey).toList().containsAll(newcomers)
           || purses.values().stream().anyMatch(it -> it.policy().signersMissing(atHand) > 0);
     }
   }
@@ -115,9 +141,10 @@ final class Signing {
   }
 
   Party gather(Map<String, String> namedPurses) throws IOException {
-    Party party = new Party(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>());
+    Party party =
+        new Party(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>(), Optional.empty());
     for (String key : keys) {
-      party.keys().add(References.key(key));
+      party.keys().add(References.signatory(key));
     }
     for (String coSigner : coSigners) {
       party.coSigners().add(References.publicKey(coSigner));
@@ -136,7 +163,7 @@ final class Signing {
           "say who calls, with --key: otherwise the deployment would speak for whoever pays its fuel");
     }
     if (party.keys().isEmpty() && party.coSigners().isEmpty()) {
-      party.keys().add(developmentKey());
+      party.keys().add(Signatory.of(developmentKey()));
     }
     if (out == null) {
       // The client takes a while to start, and can do that while the program is proved.
@@ -152,19 +179,50 @@ final class Signing {
 
   Draft draft(Draft draft, Party party) throws IOException {
     draft.window(window(party)).allowingFaults().withoutCeiling();
-    party.keys().forEach(key -> draft.coSigner(key.publicKey()));
+    party.keys().forEach(key -> draft.coSigner(key.name()));
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);
     return draft;
   }
 
-  int finish(Deployment unsigned, Party party, Console console) throws IOException {
+  /** Lists who signs for each account. The network tells the owners of those who sign later. */
+  private Deployment withOwners(Deployment drafted, Party party) throws IOException {
+    Map<PublicKey, Signatory> accounts = new LinkedHashMap<>();
+    party.keys().forEach(it -> accounts.putIfAbsent(it.name(), it));
+    Intent intent = drafted.intent();
+    for (PublicKey name : intent.signers()) {
+      if (!accounts.containsKey(name) && out != null && sending.target.isInReach()) {
+        AccountCommand.ownersOf(Purse.of(name).address(), sending.target)
+            .ifPresent(it -> accounts.put(name, new Signatory(it, List.of())));
+      }
+    }
+    List<PublicKey> willing = new ArrayList<>();
+    for (String approver : approvers) {
+      PublicKey key = References.publicKey(approver);
+      if (accounts.values().stream().allMatch(it -> it.owners().find(key).isEmpty())) {
+        throw Failure.usage(approver + " is no owner of an account that signs this");
+      }
+      willing.add(key);
+    }
+    for (Signatory account : accounts.values()) {
+      intent = account.approving(intent, willing);
+    }
+    if (party.successor().isPresent()) {
+      intent = intent.changingTo(party.successor().get().owners());
+    }
+    return Deployment.unsigned(intent).withProgram(drafted.programBytes().orElseThrow());
+  }
+
+  int finish(Deployment drafted, Party party, Console console) throws IOException {
+    Deployment unsigned = withOwners(drafted, party);
     Deployment deployment =
         out != null && party.awaitsSigners()
             ? DepositQuote.asCeiling(unsigned, sending.target)
             : unsigned;
-    for (SigningKey key : party.keys()) {
-      deployment = sponsorLimit.sign(deployment, key);
+    for (SigningKey key : party.allKeys()) {
+      if (deployment.awaitedSigners().contains(key.publicKey())) {
+        deployment = sponsorLimit.sign(deployment, key);
+      }
     }
     for (Purse purse : deployment.intent().purses()) {
       int missing = purse.policy().signersMissing(deployment.intent().signers());

@@ -35,10 +35,10 @@ final class SponsorLimit {
   /** For a file whose deposit nothing bounds, before its new signatures are saved. */
   void checkUnknownDeposit(Deployment before, Deployment signed) {
     boolean hasPayerSigned =
-        signed.intent().purses().getFirst().policy().keys().stream()
-            .anyMatch(
-                it ->
-                    before.awaitedSigners().contains(it) && !signed.awaitedSigners().contains(it));
+        before.awaitedSigners().stream()
+            .filter(it -> !signed.awaitedSigners().contains(it))
+            .flatMap(it -> signed.intent().signersBehind(it).stream())
+            .anyMatch(signed.intent().purses().getFirst().policy().keys()::contains);
     if (hasPayerSigned && !allowsDraws) {
       throw Failure.of(
               "deposit-unknown",

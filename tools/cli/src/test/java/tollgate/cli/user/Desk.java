@@ -22,7 +22,7 @@ record Desk(Path folder) {
   static final Path ROOT = Path.of(System.getProperty("tollgate.root"));
 
   private static final Pattern OWN_FILE =
-      Pattern.compile("(\\w+\\.(key|purse|json|rho|scenario|csv)|^net)$");
+      Pattern.compile("(\\w+\\.(key|purse|account|json|rho|scenario|csv)|^net)$");
   private static final Pattern LISTING = Pattern.compile("(?ms)^```\\w+\n// (\\S+)\n(.*?)^```$");
   private static final Pattern SESSION = Pattern.compile("(?ms)^```console\n(.*?)^```$");
   private static final Pattern READ = Pattern.compile("(balance|view|state|history) .*");

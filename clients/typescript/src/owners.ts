@@ -1,0 +1,56 @@
+// Who signs for an account whose keys have been replaced. See docs/accounts.md.
+import { type Decoder, demand, type Encoder } from "./codec.js";
+import type { PublicKey } from "./key.js";
+
+const OWNERS_MAX = 8;
+
+/** A key that signs for an account, with the version of its owners in which the key joined them. */
+export interface OwnerKey {
+  readonly key: PublicKey;
+  readonly serial: number;
+}
+
+/** Any `threshold` of the keys sign for the account. */
+export interface Owners {
+  /** The account's first key, from which its addresses come for good. */
+  readonly name: PublicKey;
+  /** How often the owners have been replaced. */
+  readonly version: number;
+  readonly threshold: number;
+  /** In ascending order. */
+  readonly keys: readonly OwnerKey[];
+}
+
+export const byKey = (a: OwnerKey, b: OwnerKey): number => (a.key < b.key ? -1 : 1);
+
+export function checkOwners(owners: Owners): Owners {
+  const { threshold, keys } = owners;
+  demand(keys.length <= OWNERS_MAX, `an account has at most ${OWNERS_MAX} owners`);
+  demand(new Set(keys.map(({ key }) => key)).size === keys.length, "an owner is listed twice");
+  demand(
+    threshold >= 1 && threshold <= keys.length,
+    "an account needs from one to all of its owners",
+  );
+  return owners;
+}
+
+export function decodeKeys(from: Decoder): OwnerKey[] {
+  return from.list(() => ({ key: from.hash(), serial: from.nat() }), OWNERS_MAX);
+}
+
+export function encodeKeys(keys: readonly OwnerKey[], out: Encoder): Encoder {
+  return out.list(keys, ({ key, serial }) => out.hash(key).nat(serial));
+}
+
+export function decodeOwners(from: Decoder): Owners {
+  return checkOwners({
+    name: from.hash(),
+    version: from.nat(),
+    threshold: from.nat(),
+    keys: decodeKeys(from),
+  });
+}
+
+export function encodeOwners({ name, version, threshold, keys }: Owners, out: Encoder): Encoder {
+  return encodeKeys(keys, out.hash(name).nat(version).nat(threshold));
+}

@@ -1,0 +1,20 @@
+# Replacing keys
+
+An address was the hash of its keys, so a key could never be replaced. When a model tried the exchange as a new user, a dispatcher left, and the refunds of 500 open bids went to the revoked key.
+
+**The first key becomes a name, and a record says who signs for it.** Addresses, `caller()` and the merge do not change. Moving everything to a new address was the other way, but no one can list all the stacks, seats and rows that mention an address.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Where are the signing keys named? | In the intent, inside the id | Beside the signatures, a stranger's copy would shadow the real one. Queues store no signatures, so they could not check again |
+| What stops a returning key's old files? | Each key has a serial: the version in which it joined | One number for the whole account would void the remaining owners' files at every change. A separate counter would need a read before signing |
+| Refuse or drop what is not authorized? | Drop, before the cut is shared out | Anyone can sign bytes that name any payer. A refusal would use the victim's share, and debit it for a long window |
+| And one that is queued? | A refusal at no charge | It has had a first receipt, so it is owed a last. Its tag is `no-room`, since clients of 0.7.0 read no new one |
+| When is a change's version checked? | Before the cut, and again when it runs | Checked only when it runs, a revoked key could put a second change behind its own revocation in one cut |
+| How large is the deposit? | That for eight owners, once | A deposit by size would make revoking depend on room in the ledger |
+
+A signature counts for every account for which the intent lists its key. So the guards on sponsors and co-signers go through all of those accounts, or an owner who was asked only to pay fuel could sign the firm away.
+
+Another lane's entry that names owners counts at the door as a stranger's until a cut has judged it, so that a lying lane cannot spend a victim's share with keys of its own. An entry by a revoked first key looks like any other, and still counts against its account until its cut drops it.
+
+Until a network has one record, the check costs one read a cut. Afterwards it is one batched read for each signer.

@@ -1,0 +1,211 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.service.SignerRecord;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
+import tollgate.protocol.Authorized;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Owner;
+import tollgate.protocol.Owners;
+import tollgate.protocol.OwnersProof;
+import tollgate.protocol.Receipt;
+
+/** An account keeps its address while its owners change. Each cut also runs on a restored copy. */
+class RotationTest {
+  private static final int USER = 1;
+  private static final Owners FIRST = Owners.first(key(USER).publicKey());
+  private static final String DEAR =
+      "new go in { go!(99) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+
+  private final Exchange exchange =
+      new Exchange(Edition.RULES_8, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+
+  @Test
+  void theNewKeySpendsAndTheOldOneCannot() {
+    Owners next = to(FIRST, 1, 10);
+    CheckedCut.Entry signedBefore = payment(FIRST.keys());
+    CheckedCut.Entry change = change(FIRST.keys(), next);
+    assertThat(dropped(exchange.cut(change, payment(next.keys()))))
+        .containsExactly(Dropped.Reason.UNAUTHORIZED);
+    assertThat(exchange.answer(change).charge().held()).isEqualTo(SignerRecord.UNITS);
+
+    CheckedCut.Entry byNewKey = payment(next.keys());
+    Applied applied = exchange.cut(signedBefore, change, byNewKey);
+    assertThat(dropped(applied))
+        .containsExactly(Dropped.Reason.UNAUTHORIZED, Dropped.Reason.DUPLICATE);
+    assertThat(applied.receipts())
+        .extracting(Receipt::id)
+        .containsExactly(byNewKey.authorized().id());
+    assertThat(exchange.fate(byNewKey)).isEqualTo("EXECUTED");
+    assertThat(exchange.dryRun(signedBefore).status()).isEqualTo(Receipt.Status.REFUSED);
+  }
+
+  @Test
+  void aRevokedKeyCannotChainASecondChangeBehindTheFirst() {
+    Owners next = to(FIRST, 1, 10);
+    CheckedCut.Entry rival = change(FIRST.keys(), to(FIRST, 1, 11));
+    Applied applied =
+        exchange.cut(change(FIRST.keys(), next), rival, change(FIRST.keys(), to(next, 1, 12)));
+    assertThat(dropped(applied)).containsExactly(Dropped.Reason.UNAUTHORIZED);
+    assertThat(applied.receipts())
+        .extracting(Receipt::status)
+        .containsExactlyInAnyOrder(Receipt.Status.EXECUTED, Receipt.Status.FAULTED);
+  }
+
+  @Test
+  void aKeyThatNeverSignedCannotBePassedOffAsKept() {
+    Owners locked = new Owners(FIRST.name(), 1, 1, List.of(new Owner(key(10).publicKey(), 0)));
+    assertThat(dropped(exchange.cut(change(FIRST.keys(), locked))))
+        .containsExactly(Dropped.Reason.UNAUTHORIZED);
+  }
+
+  @Test
+  void aDelayedCallGoesWithItsKey() {
+    CheckedCut.Entry auction = exchange.auction("lot", 60_000);
+    CheckedCut.Entry bid = exchange.bid(USER, "lot", auction, 500);
+    exchange.cut(bid);
+    assertThat(exchange.ledger.delayedCount()).isOne();
+    exchange.cut(change(FIRST.keys(), to(FIRST, 1, 10)));
+    exchange.cut(auction);
+    exchange.cut();
+    assertThat(exchange.ledger.delayedCount()).isZero();
+    assertThat(exchange.isAnswered(bid)).isFalse();
+  }
+
+  @Test
+  void aQueuedCallIsRefusedAtNoCharge() {
+    List<CheckedCut.Entry> calls =
+        IntStream.range(0, 1_500).mapToObj(_ -> exchange.deploy(USER, DEAR)).toList();
+    CheckedCut.Entry change = change(FIRST.keys(), to(FIRST, 1, 10));
+    exchange.cutOf(List.of(List.of(change), calls));
+    assertThat(exchange.fate(change)).isEqualTo("EXECUTED");
+    List<CheckedCut.Entry> waiting =
+        calls.stream().filter(it -> exchange.ledger.isDelayed(it.authorized().id())).toList();
+    exchange.settle();
+    assertThat(waiting)
+        .isNotEmpty()
+        .extracting(exchange::answer)
+        .allMatch(it -> it.refusal() != null && it.movements().debits().isEmpty());
+  }
+
+  @Test
+  void earlierRulesLeaveAChangeOut() {
+    Exchange old = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    assertThat(dropped(old.cut(change(FIRST.keys(), to(FIRST, 1, 10)))))
+        .containsExactly(Dropped.Reason.INVALID);
+  }
+
+  @Test
+  void theMostOwnersAreProvedAndSoIsTheirAbsence() {
+    OwnersProof before = exchange.ledger.proveOwners(FIRST.address());
+    assertThat(before.owners()).isEmpty();
+    assertThat(before.isIn(exchange.ledger.checkpoint().stateRoot())).isTrue();
+    Owners next = to(FIRST, 8, IntStream.range(10, 18).toArray());
+    exchange.cut(change(FIRST.keys(), next));
+    Hash root = exchange.ledger.checkpoint().stateRoot();
+    OwnersProof after = exchange.ledger.proveOwners(FIRST.address());
+    assertThat(after.owners()).contains(next);
+    assertThat(after.isIn(root)).isTrue();
+    assertThat(Tariff.units(after.record().length())).isLessThanOrEqualTo(SignerRecord.UNITS);
+    assertThat(
+            new OwnersProof(FIRST.address(), Bytes.EMPTY, after.branches(), after.leaf())
+                .isIn(root))
+        .isFalse();
+  }
+
+  /** The model knows only who has been an owner ever since each payment was signed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void onlyWhatTodaysOwnersSignedSinceTheyJoinedRuns(long seed) {
+    Random random = new Random(seed);
+    Owners owners = FIRST;
+    Map<CheckedCut.Entry, Set<PublicKey>> unsent = new LinkedHashMap<>();
+    Set<CheckedCut.Entry> voided = new HashSet<>();
+    for (int round = 0; round < 25; round++) {
+      for (int i = 0; i < 3; i++) {
+        List<Owner> some =
+            owners.keys().subList(random.nextInt(owners.keys().size()), owners.keys().size());
+        unsent.put(payment(some), new HashSet<>(some.stream().map(Owner::key).toList()));
+      }
+      int[] users = random.ints(1 + random.nextInt(4), USER, USER + 4).distinct().toArray();
+      Owners next = to(owners, 1 + random.nextInt(users.length), users);
+      List<CheckedCut.Entry> sent =
+          new ArrayList<>(unsent.keySet().stream().filter(_ -> random.nextBoolean()).toList());
+      exchange.cutOf(List.of(sent, List.of(change(owners.keys(), next))));
+      for (CheckedCut.Entry entry : sent) {
+        int signatures = Objects.requireNonNull(unsent.remove(entry)).size();
+        assertThat(exchange.isAnswered(entry))
+            .isEqualTo(!voided.contains(entry) && signatures >= owners.threshold());
+      }
+      List<PublicKey> staying = IntStream.of(users).mapToObj(it -> key(it).publicKey()).toList();
+      unsent.keySet().stream()
+          .filter(it -> !staying.containsAll(unsent.get(it)))
+          .forEach(voided::add);
+      owners = next;
+    }
+  }
+
+  private static SigningKey key(int user) {
+    return DevelopmentPurses.key(user);
+  }
+
+  private static Owners to(Owners present, int threshold, int... users) {
+    return present.replacedBy(
+        threshold, IntStream.of(users).mapToObj(it -> key(it).publicKey()).toList());
+  }
+
+  private static List<Dropped.Reason> dropped(Applied applied) {
+    return applied.dropped().stream().map(Dropped::reason).toList();
+  }
+
+  private CheckedCut.Entry payment(List<Owner> approvers) {
+    CheckedCut.Entry plain = exchange.transfer(USER, 2, 5);
+    return signed(plain, intentOf(plain).approvedBy(FIRST.name(), approvers));
+  }
+
+  private CheckedCut.Entry change(List<Owner> approvers, Owners next) {
+    CheckedCut.Entry plain = exchange.deploy(USER, EmptyBlock.PROGRAM, it -> it);
+    return signed(plain, intentOf(plain).approvedBy(FIRST.name(), approvers).changingTo(next));
+  }
+
+  private static Intent intentOf(CheckedCut.Entry entry) {
+    return entry.authorized().deployment().intent();
+  }
+
+  private static CheckedCut.Entry signed(CheckedCut.Entry like, Intent intent) {
+    Deployment deployment =
+        Deployment.unsigned(intent)
+            .withProgram(like.authorized().deployment().programBytes().orElseThrow());
+    for (int user = 0; user < 18; user++) {
+      if (intent.keys().contains(key(user).publicKey())) {
+        deployment = deployment.signedBy(key(user));
+      }
+    }
+    return new CheckedCut.Entry(
+        Authorized.check(Deployment.read(deployment.toBytes()).orThrow(), intent.domain())
+            .orThrow(),
+        like.attached());
+  }
+}

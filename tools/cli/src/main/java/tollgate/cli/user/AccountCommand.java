@@ -1,0 +1,185 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Signatory;
+import tollgate.client.ValidatorApi;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Owners;
+import tollgate.schema.CertifiedOwners;
+
+@Command(
+    name = "account",
+    description = "Replaces the keys that sign for an address, and shows them.",
+    subcommands = {AccountCommand.Replace.class, AccountCommand.Show.class})
+final class AccountCommand {
+  @Command(
+      name = "owners",
+      description = "Replaces an account's owners. It keeps its address, purses and services.")
+  static final class Replace implements Action {
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "WHO",
+        description = "The account: its account file, or its first key's file or dev:N.")
+    String from = "";
+
+    @Option(
+        names = "--owner",
+        required = true,
+        paramLabel = "KEY",
+        description =
+            "A key file, dev:N or a public key. Repeat it for each owner. Each new one must sign.")
+    List<String> owners = List.of();
+
+    @Option(
+        names = "--threshold",
+        paramLabel = "N",
+        description = "How many owners must sign. Default: 1.")
+    int threshold = 1;
+
+    @Option(
+        names = "--save",
+        required = true,
+        paramLabel = "FILE",
+        description = "The account file to write for the new owners. It must not exist yet.")
+    Path save;
+
+    @Mixin Signing signing;
+
+    @Override
+    public int run(Console console) throws IOException {
+      if (Files.exists(save)
+          || !Files.isDirectory(save.toAbsolutePath().resolve("..").normalize())) {
+        throw Failure.usage("--save needs a file that does not exist yet, in a folder that does");
+      }
+      List<PublicKey> next = new ArrayList<>();
+      List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
+      for (String owner : owners) {
+        next.add(
+            References.isPasted(owner)
+                ? References.publicKey(owner)
+                : References.key(owner).publicKey());
+      }
+      try (Target target = signing.sending.open()) {
+        signing.keys = Stream.concat(Stream.of(from), signing.keys.stream()).toList();
+        Signing.Party party = signing.gather(Map.of());
+        Signatory account = party.keys().getFirst();
+        // Offline, the file's word is safe: a change of another version cannot run.
+        Owners present =
+            signing.out == null || target.isInReach()
+                ? ownersOf(account.owners().address(), target)
+                    .filter(it -> it.version() > account.owners().version())
+                    .orElse(account.owners())
+                : account.owners();
+        Owners after = present.replacedBy(threshold, next);
+        List<SigningKey> keys = new ArrayList<>();
+        for (String owner : atHand) {
+          keys.add(References.key(owner));
+        }
+        party = party.replacingOwners(new Signatory(after, keys));
+        int exitCode =
+            signing.finish(signing.draft(EmptyBlock.PROGRAM, party).build(), party, console);
+        if (exitCode == OK && !signing.sending.isDryRun) {
+          AccountFile.create(save, after, atHand);
+          console.progress(
+              "Wrote " + save + ". Once the change has run, use it in place of " + from);
+        }
+        return exitCode;
+      }
+    }
+  }
+
+  @Command(name = "show", description = "Shows who signs for an account now, with a proof.")
+  static final class Show implements Action {
+    @Parameters(
+        paramLabel = "ADDRESS",
+        description = "That of its main purse, or its account file or first key.")
+    String account;
+
+    @Option(
+        names = "--save",
+        paramLabel = "FILE",
+        description = "Write an account file for its present owners.")
+    @Nullable Path save;
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "With --save: an owner's key file that is here.")
+    List<String> keys = List.of();
+
+    @Mixin Target target;
+
+    @Override
+    public int run(Console console) throws IOException {
+      try (var _ = target) {
+        Hash address = References.address(account);
+        CertifiedOwners found = Session.await(target.session().client().owners(address, 0));
+        List<String> lines = new ArrayList<>(List.of(TextForm.ADDRESS.format(address)));
+        lines.addAll(
+            found
+                .owners()
+                .map(it -> rows("signed for", it))
+                .orElse(
+                    List.of(
+                        row(
+                            "signed for",
+                            "by the keys that its address comes from. No owners were replaced at this address"))));
+        lines.add(row("certified", "at height " + found.height() + ", and verified here"));
+        if (save != null) {
+          Owners owners =
+              found
+                  .owners()
+                  .orElseThrow(
+                      () ->
+                          Failure.usage("its key file still serves, so it needs no account file"));
+          for (String key : keys) {
+            if (owners.find(References.key(key).publicKey()).isEmpty()) {
+              throw Failure.usage(key + " is no owner of that account");
+            }
+          }
+          AccountFile.create(save, owners, keys);
+        }
+        console.result(found.toJson(), String.join("\n", lines));
+      }
+      return OK;
+    }
+  }
+
+  static List<String> rows(String title, Owners owners) {
+    return Stream.concat(
+            Stream.of(
+                row(title, "by any %d of these keys, and no other".formatted(owners.threshold()))),
+            owners.keys().stream().map(it -> row("", it.key().toText())))
+        .toList();
+  }
+
+  /** Absent unless they have been replaced. */
+  static Optional<Owners> ownersOf(Hash address, Target target) throws IOException {
+    var client = target.session().client();
+    return Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
+        ? Optional.empty()
+        : Session.await(client.owners(address, 0)).owners();
+  }
+}

@@ -1,0 +1,92 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.client.Signatory;
+import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import tollgate.protocol.Owner;
+import tollgate.protocol.Owners;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.TextFile;
+
+/**
+ * Names an account, its owners, and the files of those whose keys are here. It holds no secret, and
+ * works wherever a key file does.
+ */
+final class AccountFile {
+  static final String FORMAT = "tollgate-account";
+  private static final int VERSION = 1;
+
+  private AccountFile() {}
+
+  /**
+   * {@code references} are key files or {@code dev:N}. A file's path is kept relative to this one.
+   */
+  static void create(Path file, Owners owners, List<String> references) throws IOException {
+    Map<PublicKey, String> places = new HashMap<>();
+    for (String reference : references) {
+      Path folder = file.toAbsolutePath().resolve("..").normalize();
+      places.put(
+          References.key(reference).publicKey(),
+          References.isDeveloper(reference)
+              ? reference
+              : folder.relativize(Path.of(reference).toAbsolutePath().normalize()).toString());
+    }
+    Object json =
+        Json.object(
+            "format", FORMAT,
+            "version", VERSION,
+            "payTo", TextForm.ADDRESS.format(owners.address()),
+            "name", owners.name(),
+            "changes", owners.version(),
+            "threshold", owners.threshold(),
+            "owners",
+                Json.each(
+                    owners.keys(),
+                    it ->
+                        Json.object(
+                            "publicKey",
+                            it.key(),
+                            "serial",
+                            it.serial(),
+                            "keyFile",
+                            places.get(it.key()))));
+    TextFile.create(file, Json.toIndentedText(json));
+  }
+
+  static Owners ownersIn(Path file) throws IOException {
+    return JsonValue.read(
+        file,
+        json ->
+            new Owners(
+                json.checkFormat(FORMAT, VERSION).get("name").publicKey(),
+                json.get("changes").nat(),
+                (int) Math.min(json.get("threshold").nat(), Integer.MAX_VALUE),
+                json.get("owners")
+                    .list(
+                        it -> new Owner(it.get("publicKey").publicKey(), it.get("serial").nat()))));
+  }
+
+  /** A key whose file is gone is not at hand, so that the other owners can go on. */
+  static Signatory read(Path file) throws IOException {
+    Owners owners = ownersIn(file);
+    List<SigningKey> keys = new ArrayList<>();
+    for (JsonValue owner : JsonValue.read(file, json -> json.get("owners").list(it -> it))) {
+      String place = owner.find("keyFile").map(JsonValue::text).orElse(null);
+      if (place != null && References.isDeveloper(place)) {
+        keys.add(References.key(place));
+      } else if (place != null && Files.exists(file.resolveSibling(place))) {
+        keys.add(KeyFile.read(file.resolveSibling(place)));
+      }
+    }
+    return new Signatory(owners, keys);
+  }
+}

@@ -1,0 +1,104 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.Draft;
+import tollgate.client.Fate;
+import tollgate.client.Signatory;
+import tollgate.crypto.SigningKey;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Owners;
+import tollgate.schema.NetworkFile;
+
+/** Replacing keys, against four real validators. */
+@Timeout(300)
+class AccountsTest {
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    lease.close();
+  }
+
+  @Test
+  void theManualsAccountOutlivesItsKeys() throws IOException {
+    desk.follow("accounts.md");
+    // The old account file must now fall back on Ben's key, and the new one on Cy's.
+    Files.delete(folder.resolve("ann.key"));
+    for (String revoked : List.of("firm.key", "firm.account")) {
+      assertThat(desk.run("transfer 1 --to dev:1 --json --from " + revoked).out())
+          .contains("not-authorized");
+    }
+    must("transfer 1 --to dev:1 --from next.account");
+  }
+
+  @Test
+  void ownersWhoAreElsewhereSignAFile() throws IOException {
+    String far = DevelopmentPurses.key(12).publicKey().toText();
+    must(
+        "account owners --from dev:10 --owner dev:11 --owner "
+            + far
+            + " --threshold 2 --save near.account --out change.json");
+    assertThat(desk.run("submit change.json --json").errorCode()).isEqualTo("missing-signature");
+    assertThat(must("sign change.json --key dev:12").out()).contains("replaces", far);
+    must("submit change.json");
+    desk.awaitLaggards();
+
+    must("transfer 1 --to dev:1 --from near.account --out pay.json");
+    must("account show dev:10 --key dev:12 --save far.account");
+    assertThat(desk.run("sign pay.json --json --key far.account").errorCode())
+        .isEqualTo("sponsor-gives-more");
+    must("sign pay.json --key far.account --allow-draws");
+    must("submit pay.json");
+  }
+
+  @Test
+  void anAccountFromTheLibrarySponsorsAndKeepsItsServices() throws IOException {
+    must("deploy examples/services/registry.rho --key dev:20");
+    SigningKey next = DevelopmentPurses.key(21);
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Signatory first = Signatory.of(DevelopmentPurses.key(20));
+      Owners owners = first.owners().replacedBy(1, List.of(next.publicKey()));
+      Draft change = Draft.replacingOwners(client.network().domain(), first, owners);
+      assertThat(client.submit(change.build().signedBy(next)).join().fate())
+          .isNotInstanceOf(Fate.Unknown.class);
+      desk.awaitLaggards();
+      assertThat(client.owners(owners.address(), 0).join().owners()).contains(owners);
+    }
+    must("account show dev:20 --key dev:21 --save operator.account");
+    must("purse new operator.purse --owner operator.account");
+    must(
+        "call operator.account carriers register --arg profile=Reefers --from dev:22 --payer operator.purse --out call.json");
+    must("sign call.json --sponsor operator.account");
+    must("submit call.json");
+  }
+
+  private static Call must(String words) {
+    Call call = desk.run(words);
+    assertThat(call.exitCode()).as(words + "\n" + call.out() + call.err()).isZero();
+    return call;
+  }
+}
