@@ -29,6 +29,8 @@ public record WayOut(Accepted call, long freeUnits) {
   }
 
   /**
+   * What a trial found.
+   *
    * @param units how much of the free room it takes
    */
   public record Trial(Verdict verdict, long units, long ticks) {}

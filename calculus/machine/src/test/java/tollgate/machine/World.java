@@ -35,7 +35,6 @@ final class World {
   private static final Map<String, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
   private static final long CUT_MS = 10;
 
-  /** Every address has a purse. */
   /** With no merge to refuse anything, a small capacity is to ration room, and be no ceiling. */
   private static final Elsewhere ENDLESS_ROOM =
       new Elsewhere() {
@@ -45,6 +44,7 @@ final class World {
         }
       };
 
+  /** Every address has a purse. */
   static final Purses PURSES =
       new Purses() {
         @Override
