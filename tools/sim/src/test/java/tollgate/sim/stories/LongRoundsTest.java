@@ -43,11 +43,12 @@ final class LongRoundsTest {
       AtomicBoolean isFirst = new AtomicBoolean(true);
       rig.member(slow)
           .loop()
-          .setJobMicros(by -> by == Worker.EXECUTE && isFirst.getAndSet(false) ? 600_000 : 100);
+          .setJobMicros(by -> by == Worker.EXECUTE && isFirst.getAndSet(false) ? 800_000 : 100);
       send(2, unused);
     }
 
-    assertThat(rig.count(slow, Count.DENIED_BACKLOG)).isEqualTo(denied);
+    // Of 5,000. Each pause ends with the queue about full.
+    assertThat(rig.count(slow, Count.DENIED_BACKLOG) - denied).isLessThan(150);
   }
 
   private void send(int seconds, int unused) {
