@@ -233,7 +233,8 @@ final class CutRun {
       Candidate candidate, Ruling ofMerge, CutStanding.@Nullable Lack lack, Remainders remainders) {
     boolean isBlocked =
         (ofMerge == Ruling.Plain.CROWDED_OUT || ofMerge == Ruling.Plain.DELAY) && !isBrief(lack);
-    if (candidate.origin() instanceof Candidate.Origin origin) {
+    Candidate.Origin origin = candidate.origin();
+    if (origin != null) {
       queue(candidate.call(), origin, isBlocked, remainders);
     } else if (!books.queue().contains(candidate.id())) {
       if (ofMerge == Ruling.Plain.ACCEPT || lack != null) {

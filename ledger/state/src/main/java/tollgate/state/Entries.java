@@ -163,10 +163,11 @@ final class Entries {
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (int end = at + lane.entries().size(); at < end; at++) {
         Call call = calls[at];
+        Call left = leftOut[at];
         Candidate priced = direct[at];
         if (call != null) {
           candidates.add(priced != null ? priced : priced(call, at));
-        } else if (leftOut[at] instanceof Call left) {
+        } else if (left != null) {
           surplus.add(new Surplus(left, originOf(at)));
         } else {
           dropped.add(
