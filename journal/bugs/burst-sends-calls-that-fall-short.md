@@ -15,4 +15,4 @@
 A shortfall that only a dry run shows is still sent, and Java sends both kinds.
 
 **Fixed in 0.8.0,** with no dry run. [A program that pays may make no offer to a stranger outside `try`](../strangers-prices.md), as a source or built. Two tests that expected `submit` to hold back files signed with `--allow-faults` went with the idea of a dry run.
-A name that an import makes is still priced when the program is built. A library does not price it again, for [old bytes](old-bytes-keep-their-flaws.md) or for an import that is pinned to another program.
+A name that an import makes is priced when the program is built. Java prices it again once `Draft.against` has the import's code, and without that code refuses a program that could fault on the answer. TypeScript cannot read code, so it refuses every file that this release's `build` has not checked. It trusts that the import it pins is the one that the file was built against.

@@ -26,4 +26,6 @@ Sums, products and differences of such fractions, as in `n - count(due) / 100 * 
 
 **Tried, and undone.** Letting every total of payments come to any size refuses the open case too. But it refused six sound sources in `LocksTest`, among them a pot whose total falls by exactly what it pays, and a map of balances that is multiplied by 3.
 
-**Fixed in 0.8.0.** Nothing is taken to stay within the supply. [A total is bounded only if every send shows that it follows its pot](../totals-follow-their-pots.md), or a test bounds it. That also refuses a total that falls by more than it pays, which could overflow downwards. Contracts that already run keep the flaw.
+**Fixed in 0.8.0.** Nothing is taken to stay within the supply. [A total is bounded only if every send shows that it follows its pot](../totals-follow-their-pots.md), or a test bounds it. That also refuses a total that falls by more than it pays, which could overflow downwards. A contract that already runs keeps its arithmetic, but [the command sends it nothing](../checks-stop-the-sending.md).
+
+**Not built: wider numbers for running contracts.** It is not shown to be impossible. A fault on overflow is part of what stored bytes mean, since `try` uses it as a test, and a stored number's size is in the proved deposit and in receipts that older clients read. New rules would have to widen only values that never leave an expression. That would save `total * 3 / 100`, but not a total that itself passes 64 bits.

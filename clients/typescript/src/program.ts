@@ -26,6 +26,8 @@ const LEDGER_PARAMETERS = ["roomBytes", "depositMax", "feeMax"];
 
 const PAYER = "payer";
 const JOINT = " (*) ";
+/** The edition of the checks that `tollgate build` must have made. */
+const CHECKS = 8;
 
 /** What each sort admits, in the order of their tags. */
 const SORTS = {
@@ -168,8 +170,8 @@ export class Program {
     this.times.check(Object.fromEntries(named), intent.fromMs);
     if (this.file) {
       demand(
-        this.file.find("times") !== undefined || this.bytes[0] === SERVICE_VERSION,
-        "this file was built before 0.6.0, and such a program may pay twice or lock its tokens. Run `tollgate build` on it, which checks it. To sign it unchecked, set allowFaults",
+        (this.file.find("checks")?.nat() ?? 0) >= CHECKS,
+        "this file was built before 0.8.0, and such a program may pay twice or lock its tokens. Run `tollgate build` on it, which checks it. To sign it unchecked, set allowFaults",
       );
       const imports = new Map(intent.imports.map((it, i) => [this.imports[i] ?? "", it]));
       const conditions = this.file.find("conditions");

@@ -80,7 +80,7 @@ test("a file from before the checks is signed only once it is built again", () =
         allowFaults,
       },
     );
-  assert.throws(() => call(old), /built before 0.6.0/);
+  assert.throws(() => call(old), /built before 0.8.0/);
   rebuild(old);
   assert.throws(() => call(out), /--import and --dir/);
   assert.equal(call(out, true).intent.program, call(old, true).intent.program);
@@ -95,8 +95,24 @@ test("a file from before the checks is signed only once it is built again", () =
     'import open = "kiosk" from "gong.rho"\nnew r in { open!() | r!() at 0 | for (<- r) { emit(1) } }',
   );
   const file = JSON.parse(readFileSync(join(folder, "it.json"), "utf8")) as object;
-  writeFileSync(sound, JSON.stringify({ ...file, conditions: undefined, times: undefined }));
-  assert.throws(() => call(sound), /built before 0.6.0/);
+  writeFileSync(sound, JSON.stringify({ ...file, checks: undefined }));
+  assert.throws(() => call(sound), /built before 0.8.0/);
   rebuild(sound);
   assert.equal(call(out).intent.program, call(sound, true).intent.program);
+});
+
+test("so is a service, whose flaws an earlier release let through", () => {
+  const [old, out] = [
+    resolve("tools/cli/src/test/resources/service-teller-of-0.6.0.json"),
+    join(folder, "teller.json"),
+  ];
+  const bank = { publisher: HASH, label: "bank", pin: HASH };
+  const call = (file: string) => () =>
+    Program.parse(readFileSync(file, "utf8")).call(
+      { networkId: HASH, epoch: 0 },
+      { signers: [SigningKey.development(0)], imports: { save: bank, pay: bank } },
+    );
+  assert.throws(call(old), /built before 0.8.0/);
+  execFileSync(resolve("tollgate"), ["build", old, "--out", out], { cwd: folder });
+  assert.throws(call(out), /stack-misuse/);
 });

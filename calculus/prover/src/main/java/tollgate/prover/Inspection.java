@@ -14,6 +14,7 @@ import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.Position;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
@@ -185,6 +186,23 @@ public final class Inspection {
   public static OptionalInt underpaidSend(VerifiedProgram program, List<VerifiedProgram> imported) {
     return DeepStack.call(
         () -> new Handouts(program).shortOf(imported.stream().map(Handouts::new).toList()));
+  }
+
+  /** A dry run fires no timer, and release 0.3.0 built programs that offer nothing there. */
+  public static Optional<Unproved> objectionToOffers(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    if (!mayBeUnderpaid(program)) {
+      return Optional.empty();
+    }
+    String message = "this send offers less than the toll of the name that it gets";
+    String advice =
+        "Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.";
+    return underpaidSend(program, List.copyOf(imported.values())).stream()
+        .mapToObj(
+            at ->
+                new Unproved(
+                    "toll-unknown", message, Position.line(at), Position.column(at), advice))
+        .findFirst();
   }
 
   /** Whether it trades names or code with other deployments, at prices that no type shows. */

@@ -5,8 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
@@ -32,9 +36,22 @@ final class CallChecks {
     private Optional<Conditions> ranges = Optional.empty();
     private long calls;
 
-    Code(VerifiedProgram program) {
-      objection = Inspection.objectionToBuilt(program, Map.of());
+    Code(VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+      String text = program.program().source();
+      objection =
+          Inspection.objectionToBuilt(program, imported)
+              .or(() -> Inspection.objectionToOffers(program, imported))
+              .or(() -> Inspection.doubtAboutBuilt(program, imported, text).map(Code::inDoubt));
       times = Inspection.times(program);
+    }
+
+    private static Unproved inDoubt(Unproved why) {
+      return new Unproved(
+          Unproved.UNCHECKED,
+          "with some imports this is refused as %s: %s".formatted(why.code(), why.message()),
+          why.line(),
+          why.column(),
+          "Give what client.published() says of each to against(), or to Draft.checked().");
     }
 
     /** Whether its arguments are known to pass, as {@code build} would ship them. */
@@ -49,14 +66,14 @@ final class CallChecks {
     }
   }
 
-  /** One program is called many times. */
-  private static final Map<VerifiedProgram, Code> OF_CODE =
+  /** One program is called many times. The inner key is the code of its known imports, by index. */
+  private static final Map<VerifiedProgram, Map<Map<Integer, Hash>, Code>> OF_CODE =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private CallChecks() {}
 
   /** Checks a deployment that was written elsewhere. */
-  static Deployment passed(Deployment received, OptionalLong supply) {
+  static Deployment passed(Deployment received, OptionalLong supply, List<Published> known) {
     Bytes bytes =
         received
             .programBytes()
@@ -64,13 +81,13 @@ final class CallChecks {
     if (!(Checker.check(bytes.array()) instanceof VerifiedProgram program)) {
       throw new MalformedException("its program does not check");
     }
-    require(Call.of(received.intent(), program).orThrow(), supply);
+    require(Call.of(received.intent(), program).orThrow(), supply, known);
     return received.allowingFaults();
   }
 
-  static void require(Call call, OptionalLong supply) {
+  static void require(Call call, OptionalLong supply, List<Published> known) {
     var pins = call.intent().imports().stream().map(Import::pin).toList();
-    Code code = OF_CODE.computeIfAbsent(call.program(), Code::new);
+    Code code = codeOf(call.program(), pins, known);
     Unproved why =
         code.objection
             .or(() -> Inspection.objectionToPins(call.program(), pins))
@@ -89,9 +106,24 @@ final class CallChecks {
           restsOnSupply
               ? "That may not be so on this network: give the draft its supply()."
               : why.advice().replace("add --allow-faults", "use allowingFaults()");
+      String place = why.line() == 0 ? "" : "in line " + why.line() + ", ";
       throw new MalformedException(
-          "%s: in line %s, %s. %s".formatted(why.code(), why.line(), why.message(), advice));
+          "%s: %s%s. %s".formatted(why.code(), place, why.message(), advice));
     }
+  }
+
+  private static Code codeOf(VerifiedProgram program, List<Hash> pins, List<Published> known) {
+    Map<Integer, VerifiedProgram> imported = new TreeMap<>();
+    for (Published name : known) {
+      IntStream.range(0, pins.size())
+          .filter(i -> pins.get(i).equals(name.deployment()))
+          .forEach(i -> name.running().ifPresent(code -> imported.put(i, code)));
+    }
+    Map<Integer, Hash> key = new TreeMap<>();
+    imported.forEach((index, code) -> key.put(index, code.hash()));
+    return OF_CODE
+        .computeIfAbsent(program, _ -> new ConcurrentHashMap<>())
+        .computeIfAbsent(key, _ -> new Code(program, imported));
   }
 
   private static Optional<Unproved> ofArguments(Call call, long supply) {

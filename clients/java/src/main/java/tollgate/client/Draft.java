@@ -52,6 +52,7 @@ public final class Draft {
   private final List<Signatory> accounts = new ArrayList<>();
   private final List<PublicKey> willing = new ArrayList<>();
   private @Nullable Owners change;
+  private final List<Published> known = new ArrayList<>();
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
   private OptionalLong supply = OptionalLong.empty();
@@ -169,6 +170,15 @@ public final class Draft {
     return this;
   }
 
+  /**
+   * Lets the checks see the code of the imports that are pinned to this. Without it, a program
+   * whose safety depends on that code is refused.
+   */
+  public Draft against(Published imported) {
+    known.add(imported);
+    return this;
+  }
+
   /** Left out, the window opens now and lasts {@link #LIFETIME_MS}. */
   public Draft window(Window value) {
     window = value;
@@ -222,15 +232,16 @@ public final class Draft {
   /**
    * Applies the checks of {@link #build} to a deployment that was written elsewhere.
    *
+   * @param imported as for {@link #against}
    * @return the same deployment, which co-signers can now sign
    */
-  public static Deployment checked(Deployment received) {
-    return CallChecks.passed(received, OptionalLong.empty());
+  public static Deployment checked(Deployment received, Published... imported) {
+    return CallChecks.passed(received, OptionalLong.empty(), List.of(imported));
   }
 
   /** The same, on a network with that {@link #supply}. */
-  public static Deployment checked(Deployment received, long supply) {
-    return CallChecks.passed(received, OptionalLong.of(supply));
+  public static Deployment checked(Deployment received, long supply, Published... imported) {
+    return CallChecks.passed(received, OptionalLong.of(supply), List.of(imported));
   }
 
   /** Signs what the checks on plain contracts refuse, as {@code deploy --allow-faults} does. */
@@ -272,7 +283,7 @@ public final class Draft {
     PurseNames.requireMeant(program.program(), intent, purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {
-      CallChecks.require(call, supply);
+      CallChecks.require(call, supply, known);
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey key : keys) {

@@ -137,7 +137,7 @@ record Audit(
   static Optional<Unproved> flawOfCode(
       VerifiedProgram program, Map<Integer, VerifiedProgram> imported, String text) {
     return Inspection.objectionToBuilt(program, imported, text)
-        .or(() -> TollProbe.underpaidSend(program, imported));
+        .or(() -> Inspection.objectionToOffers(program, imported));
   }
 
   static long supplyOf(Target target) {

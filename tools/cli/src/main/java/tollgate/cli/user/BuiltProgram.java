@@ -33,6 +33,9 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
   private static final String FORMAT = "tollgate-program";
   private static final int VERSION = 1;
 
+  /** Rises when a check is added, so that TypeScript refuses the files that never met it. */
+  private static final int CHECKS = 8;
+
   /**
    * How to find what an import means.
    *
@@ -83,6 +86,7 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
     return Json.object(
         "format", FORMAT,
         "version", VERSION,
+        "checks", CHECKS,
         "imports", imports,
         "times", timesInJson(),
         "program", Shapes.base64(program.bytes()));

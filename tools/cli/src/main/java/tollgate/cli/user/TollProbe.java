@@ -1,7 +1,6 @@
 package tollgate.cli.user;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,13 +10,11 @@ import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Published;
-import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
-import tollgate.prover.Unproved;
 import tollgate.schema.ErrorCode;
 
 /**
@@ -55,23 +52,6 @@ final class TollProbe {
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }
     }
-  }
-
-  /** A dry run fires no timer, and release 0.3.0 built programs that offer nothing there. */
-  static Optional<Unproved> underpaidSend(
-      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
-    if (!Inspection.mayBeUnderpaid(program)) {
-      return Optional.empty();
-    }
-    String message = "this send offers less than the toll of the name that it gets";
-    String advice =
-        "Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.";
-    return Inspection.underpaidSend(program, List.copyOf(imported.values())).stream()
-        .mapToObj(
-            at ->
-                new Unproved(
-                    "toll-unknown", message, Position.line(at), Position.column(at), advice))
-        .findFirst();
   }
 
   static Optional<Published> published(Name name, Client client) {

@@ -1,6 +1,7 @@
 package tollgate.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,11 +17,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.Draft;
+import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.ProgramCodec;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
 
 /** What deploy refuses does not pass by way of a file. */
 @Timeout(300)
@@ -68,6 +75,35 @@ class AuditTest {
         .containsPattern("unchecked .* may refuse it as caller-lost");
     assertThat(desk.run("deploy front.json --out none.json --json").errorCode())
         .isEqualTo("caller-lost");
+  }
+
+  @Test
+  void norDoesTheJavaLibrarySignItWithOrWithoutTheImportsCode() throws IOException {
+    Files.writeString(
+        folder.resolve("mute.rho"),
+        "new pay in { publish pay | contract pay(@to: Address) = { Nil } }");
+    passes("deploy mute.rho --key dev:5");
+    desk.awaitLaggards();
+    passes("deploy front.json --allow-faults --out onVault.json");
+    passes("deploy front.json --allow-faults --out onMute.json --import pay=dev:5");
+    Deployment onVault = DeploymentFile.read(folder.resolve("onVault.json"));
+    Deployment onMute = DeploymentFile.read(folder.resolve("onMute.json"));
+
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Published vault = client.published(onVault.intent().imports().getFirst().name()).join();
+      Published mute = client.published(onMute.intent().imports().getFirst().name()).join();
+
+      assertThatThrownBy(() -> Draft.checked(onVault)).hasMessageStartingWith("unchecked-code");
+      assertThatThrownBy(() -> Draft.checked(onVault, mute))
+          .hasMessageStartingWith("unchecked-code");
+      assertThatThrownBy(() -> Draft.checked(onVault, vault)).hasMessageStartingWith("caller-lost");
+      Draft draft =
+          new Draft(onMute.intent().domain(), DeploymentFile.callOf(onMute).program())
+              .importing("pay", onMute.intent().imports().getFirst())
+              .signedBy(DevelopmentPurses.key(0));
+      assertThatThrownBy(draft::build).hasMessageStartingWith("unchecked-code");
+      assertThat(draft.against(mute).build().awaitedSigners()).isEmpty();
+    }
   }
 
   @Test
