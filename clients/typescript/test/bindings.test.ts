@@ -183,18 +183,21 @@ test("a live service must have all that the bindings have, and may have more", a
 });
 
 test("neither calls nor reads go to a later holder of the name", async () => {
-  // A busy machine may miss a short life.
-  const signers = [SigningKey.development(77)] as const;
-  const label = { publisher: Purse.of(signers[0]).address, label: "kinds" };
+  // A busy machine may miss a short life. That uses the label up, so each try has its own publisher.
+  let user = 76;
+  const signersNow = () => [SigningKey.development(user)] as const;
+  const labelNow = () => ({ publisher: Purse.of(signersNow()[0]).address, label: "kinds" });
   const source = await readFile("clients/typescript/test/kinds.rho", "utf8");
   let brief: typeof service | undefined;
   for (let lifeMs = 8_000; brief === undefined; lifeMs *= 2) {
     assert.ok(lifeMs < 200_000);
+    user++;
     const file = `${net.folder}/brief${lifeMs}.rho`;
     await writeFile(file, source.replace("4_000_000_000_000", String(Date.now() + lifeMs)));
-    await net.deploy(await net.build(`brief${lifeMs}`, file), { signers });
-    brief = await net.client.service(kinds, label).catch(() => undefined);
+    await net.deploy(await net.build(`brief${lifeMs}`, file), { signers: signersNow() });
+    brief = await net.client.service(kinds, labelNow()).catch(() => undefined);
   }
+  const [signers, label] = [signersNow(), labelNow()];
   const gone = () =>
     net.client.published(label).then(
       () => false,
