@@ -58,6 +58,22 @@ class ShortfallsTest {
     assertThat(Inspection.objectionToBuilt(built, Map.of())).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"return pay", "{ refund(pay); return () }"})
+  void norDoesItByWayOfAnotherMethodsResult(String otherwise) {
+    String source =
+        """
+        purse owner
+        service "shop" ends never {
+          cell sold: Nat
+          private method cut(pay: Stack): Stack { let p = pay.split(100) else %s; refund(pay); return p }
+          method buy(pay: Stack) { deposit(cut(pay), owner); sold += 1 }
+        }""";
+
+    assertThat(Prover.prove(source.formatted(otherwise)).toString()).contains("goes on as if");
+    assertThat(Prover.prove(source.formatted("abort \"no\""))).isInstanceOf(Proof.class);
+  }
+
   private static String shop(String code) {
     String change = code.contains("pot.split") ? "; refund(pay)" : "";
     return """

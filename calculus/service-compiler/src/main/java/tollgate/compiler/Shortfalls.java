@@ -20,6 +20,7 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 
 /**
  * Finds the splits that may have too few and go on all the same, so that a shortfall passes for a
@@ -44,7 +45,11 @@ public final class Shortfalls {
   private final SortedSet<Integer> found;
   private Known known = new Known(new HashMap<>(), new HashSet<>());
 
-  private Shortfalls(SortedSet<Integer> found) {
+  /** Whether a {@code return} gives a value to code of the same service, which goes on with it. */
+  private final boolean answersWithin;
+
+  private Shortfalls(SortedSet<Integer> found, boolean answersWithin) {
+    this.answersWithin = answersWithin;
     this.found = found;
   }
 
@@ -57,7 +62,21 @@ public final class Shortfalls {
       Stream.ofNullable(service.ending()).forEach(it -> routines.add(it.onEnd()));
     }
     SortedSet<Integer> found = new TreeSet<>();
-    routines.forEach(it -> new Shortfalls(found).follow(it.body()));
+    Set<Integer> called = new HashSet<>();
+    for (Routine routine : routines) {
+      for (Term term : Subterms.of(routine.body())) {
+        if (term instanceof Term.Call call) {
+          called.add(call.method());
+        }
+      }
+    }
+    for (int i = 0; i < routines.size(); i++) {
+      Routine routine = routines.get(i);
+      // The methods follow the entry.
+      boolean answersWithin =
+          called.contains(i - 1) && !routine.signature().result().equals(Type.UNIT);
+      new Shortfalls(found, answersWithin).follow(routine.body());
+    }
     return found.stream().map(Shortfalls::refusal).toList();
   }
 
@@ -67,7 +86,7 @@ public final class Shortfalls {
         "the stack may have too few for this split, and its `else` goes on as if it had enough",
         Position.line(at),
         Position.column(at),
-        "Write `else abort \"why\"`, or leave with `return`. To take as many as there are, write `stack.upTo(amount)`.");
+        "Write `else abort \"why\"`, or leave with a `return` that gives no value to another method. To take as many as there are, write `stack.upTo(amount)`.");
   }
 
   /** Goes past a term, and gives its value. */
@@ -110,7 +129,7 @@ public final class Shortfalls {
       // A split looks at its stack only once the amount is worked out.
       if (term instanceof Term.Apply it
           && it.op() == Primitive.SPLIT
-          && FlowGraph.completes(otherwise)
+          && goesOn(otherwise)
           && !amounts.fits(values.getLast(), follow(operands.getFirst()), known.shown())) {
         found.add(it.at());
       }
@@ -126,6 +145,12 @@ public final class Shortfalls {
           it.op() == Primitive.COUNT ? values.getFirst() : amounts.result(it.op(), values);
       default -> amounts.unknown();
     };
+  }
+
+  private boolean goesOn(Term otherwise) {
+    return FlowGraph.completes(otherwise)
+        || (answersWithin
+            && Subterms.of(otherwise).stream().anyMatch(Term.Return.class::isInstance));
   }
 
   /** What is known if a condition holds, and if it does not. Null is for a way that none takes. */

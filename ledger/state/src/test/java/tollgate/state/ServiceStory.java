@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -26,6 +27,7 @@ import tollgate.prover.Attempt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 
@@ -99,8 +101,8 @@ final class ServiceStory {
 
   /** The code that is to replace what a service runs now. Later blocks still assume the first. */
   Attempt successor(Published service, String rest, Published... imports) {
-    return Prover.proveUpgrade(
-        sourceOf(service.label(), rest, imports), options(), running(service));
+    String source = sourceOf(service.label(), rest, imports);
+    return attempt(options -> Prover.proveUpgrade(source, options, running(service)));
   }
 
   Program running(Published service) {
@@ -164,7 +166,8 @@ final class ServiceStory {
   CheckedCut.Entry entry(int user, String source, List<Data> arguments, Published... imports) {
     return exchange.deploy(
         user,
-        proved.computeIfAbsent(source, _ -> Prover.prove(source, options()).orThrow().program()),
+        proved.computeIfAbsent(
+            source, _ -> attempt(it -> Prover.prove(source, it)).orThrow().program()),
         intent -> {
           for (Published each : imports) {
             intent.importing(new Import(each.name(), each.entry().authorized().id()));
@@ -187,8 +190,13 @@ final class ServiceStory {
         .collect(Collectors.joining());
   }
 
-  private Options options() {
-    return Options.DEFAULT.withImports(Imports.fromSources(sources::get)).allowingFaults();
+  /** The ledger must still run the splits that fall short and go on, which 0.7.0 compiled. */
+  private Attempt attempt(Function<Options, Attempt> prover) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(sources::get));
+    Attempt strict = prover.apply(options);
+    return strict instanceof Unproved why && why.message().contains("goes on as if")
+        ? prover.apply(options.allowingFaults())
+        : strict;
   }
 
   private String importing(Published... imports) {

@@ -83,7 +83,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
             flaw.map(why -> new Unproved(why.code(), refusal(verdict, why), 0, 0, ADVICE)).stream())
         // An old release's flawed source no longer proves, and the flaw is what its caller must
         // hear.
-        .sorted(Comparator.comparing(it -> VAGUE_LAST.indexOf(it.code())))
+        .sorted(Comparator.comparingInt(it -> VAGUE_LAST.indexOf(it.code())))
         .toList();
   }
 
