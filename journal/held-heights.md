@@ -19,6 +19,15 @@ These were weighed by reading. Only the last was built.
 
 A mark is the first cut in each half second of the cuts' own time, so all validators agree on which cuts are marks. A request holds the present cut if it is one, and the next two. A client tells every validator, and takes the height that enough of them name. One that was asked just before a mark also has the mark after it. A hold waits half a second at most, plus a cut, and a read that fits in one page takes none.
 
+Measured on four validators, with the load and the reader, all on three cores. A table of 10,000 rows was read beside 20 to 30 writes a second to it, and in the second run beside 300 other deployments a second:
+
+| Run | Right sums at a held height | Time for the table | Right sums, each page at the newest height |
+|---|---|---|---|
+| First | 20 of 20 | 0.8 to 1.9 s | 0 of 5 |
+| Second | 20 of 20 | 1.2 to 2.9 s | 1 of 5 |
+
+How long a hold lasts at a network's full rate was not measured.
+
 ## Memory
 
 The first plan was four views at most. Then five readers who each want a fresh height would push each other out, even on an idle network, where a view costs nothing. So views are bounded by what they cost. The tree counts each replaced node once, under the range of views that saw it, and holds may take a quarter of the store's cache. The least recently used goes first, and the two that were last read go last.

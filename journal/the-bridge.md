@@ -27,13 +27,15 @@ A release carries the bridge in `bridge/`. A checkout builds it from the history
 
 ## The test
 
-`tools/cross-bridge 3` to `6` crash a network of each release with an open auction. Its validators are killed on the bridge, as they leave it, and while they await their turn. Then come a wiped validator, a disk from before the upgrade, lost snapshots, a new follower, and replays from the genesis, one of them killed. All four passed, in 200 to 340 s each on three shared cores.
+`tools/cross-bridge 3` to `6` crash a network of each release with an open auction. Its validators are killed on the bridge, as they leave it, and while they await their turn. Then come a wiped validator, a disk from before the upgrade, lost snapshots, a new follower, a new archive, and replays from the genesis, one of them killed. All four passed, in 200 to 340 s each on three shared cores.
 
-Not tested: a crossing under load, a handover among the old cuts, a following archive, open services, and a bridge that stops because its disk is full.
+With the bridge on, `tools/upgrade 3` and `6` passed once each. Those cross under load, and `6` has open services.
+
+Not tested: a handover among the old cuts, a checkout without its history, and a disk that fills on the bridge.
 
 ## Why the old rules are still here
 
-The bridge is off by default. `-Dtollgate.oldestRules=7` in `TOLLGATE_NODE_OPTS` turns it on, and no old rule then runs outside it. Folding the gates touches some 60 files of the ledger and the machine. Those files were being changed to fix known losses, which come first, and there was no time left for a full test run after them. While the old rules are in the source, they serve an old folder better than the bridge does: with no restart, and with this release's fixes.
+The bridge is off by default. `-Dtollgate.oldestRules=7` in `TOLLGATE_NODE_OPTS` turns it on, and no old rule then runs outside it. Folding the gates touches some 60 files of the ledger and the machine. Those files were being changed to fix known losses, which come first, and there was no time left for a full test run after them. The fold also rewrites some 30 test classes that name old rules, and makes the bridge the only way for old data, with the gaps above still open. While the old rules are in the source, they serve an old folder better than the bridge does: with no restart, and with this release's fixes.
 
 ## Retiring a version
 
