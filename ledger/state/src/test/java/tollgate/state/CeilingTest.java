@@ -2,6 +2,9 @@ package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -10,6 +13,7 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 
 /** A payer puts up no more than the ceiling that was signed. */
 class CeilingTest {
@@ -26,6 +30,27 @@ class CeilingTest {
     var enough = withCeiling(open, all);
     exchange.cut(tooLow, enough);
     assertThat(deposit).isPositive();
+    assertThat(exchange.answer(tooLow).status()).isEqualTo(Receipt.Status.REFUSED);
+    assertThat(exchange.answer(enough).status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
+
+  @Test
+  void theDepositThatItPutUpWhenItWasQueuedCounts() {
+    Exchange exchange = exchange(Edition.RULES_8);
+    String dear = "new go in { go!(99) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+    List<CheckedCut.Entry> crowd = new ArrayList<>();
+    IntStream.range(0, 1_500).forEach(_ -> crowd.add(exchange.deploy(1, dear)));
+    exchange.lifetimeMs = Window.LENGTH_MS_MAX / 2;
+    var open = exchange.deploy(1, dear);
+    long all =
+        exchange.dryRun(open).surcharge().deposit()
+            + open.admittedWith(Exchange.prove(dear)).orThrow().demand().getFirst().tokens();
+    var tooLow = withCeiling(open, all - 1);
+    var enough = withCeiling(open, all);
+    crowd.addAll(List.of(tooLow, enough));
+    exchange.cutOf(List.of(crowd));
+    assertThat(exchange.isAnswered(tooLow)).isFalse();
+    exchange.settle();
     assertThat(exchange.answer(tooLow).status()).isEqualTo(Receipt.Status.REFUSED);
     assertThat(exchange.answer(enough).status()).isEqualTo(Receipt.Status.EXECUTED);
   }

@@ -111,6 +111,28 @@ class RotationTest {
   }
 
   @Test
+  void aKeyIsRevokedThoughTheLedgerIsFull() {
+    Exchange small =
+        new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, Tariff.CAPACITY_BYTES_MIN));
+    ServiceStory story = new ServiceStory(small);
+    var hoard =
+        story.deploy(
+            "hoard",
+            "ends never { cell n: Nat\n table rows: Nat -> Nat\n method add() { n += 1; rows.put(n, 0) } }");
+    Owners second = to(FIRST, 1, 10);
+    small.cut(change(FIRST.keys(), second));
+    for (int rows = 0;
+        story.call(2, "hoard.add()", hoard).status() == Receipt.Status.EXECUTED;
+        rows++) {
+      assertThat(rows).isLessThan(300);
+    }
+    exchange.nowMs = small.nowMs;
+    CheckedCut.Entry revocation = change(second.keys(), to(second, 2, 11, 12, 13));
+    small.cut(revocation);
+    assertThat(small.fate(revocation)).isEqualTo("EXECUTED");
+  }
+
+  @Test
   void earlierRulesLeaveAChangeOut() {
     Exchange old = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
     assertThat(dropped(old.cut(change(FIRST.keys(), to(FIRST, 1, 10)))))
