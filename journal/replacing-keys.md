@@ -18,3 +18,6 @@ A signature counts for every account for which the intent lists its key. So the 
 Another lane's entry that names owners counts at the door as a stranger's until a cut has judged it, so that a lying lane cannot spend a victim's share with keys of its own. An entry by a revoked first key looks like any other, and still counts against its account until its cut drops it.
 
 Until a network has one record, the check costs one read a cut. Afterwards it is one batched read for each signer.
+The aim is that this costs at most 2%, and that is not shown yet. On a shared machine, `bench ledger --contracts services` gave 21,817, 19,979 and 15,644 a second without the reads, and 14,908, 18,545 and 27,404 with them forced on, so the noise hides the answer. If a quiet machine shows more, keep a filter of the addresses that have records.
+
+Scenarios have no line for this, since a party is an address and no contract can see who signed for it. The load does not replace keys yet.
