@@ -5,7 +5,7 @@
 **The choice.** A lane sends each block straight to a crew in every region. The first member bundles and forwards. Each later one waits a turn longer, and forwards only what it has not been sent. Bundlers, their batches and held bundles are deleted.
 
 The figures are from a model that runs the real consensus on 300 machines of two uneven cores, with stolen time and a collector's pauses, at 10,000 a second. Execution is only a cost, and the doors are those of 0.7.0 with a stand-in for the new brake.
-Each is one run of 4 to 6 s, so differences under 40 ms mean little. Waits are p50/p99 in ms. **None was measured on real machines.**
+Each is one run of 4 to 6 s, so differences under 40 ms mean little. Waits are p50/p99 in ms. **None of them was measured on real machines.**
 
 | | No fault | 99 pass on nothing | 99 write only to their crews and the leader | 99 lanes write only to the leader's region |
 |---|---|---|---|---|
@@ -36,7 +36,14 @@ My reading, which I did not prove: each leaves more cuts whose blocks a whole re
 **The tail.** On 128 validators with a third silent, six seeds gave a p90 of 472 to 601 and a p99 of 553 to 1,111. Bundlers gave 1,222 and 1,619 in one. Nearly all of the longest waits were in asia, which is farthest from the leader that a failed crew's region must ask.
 `CrewsTest` first held the p99 to 750, on the word of one lucky run. It now holds the p90 to that, and the p99 to 1,200.
 
-With packets of 1,500 bytes and TCP's window modelled, another seed gave 778/1,166, and doors first turned 8% away. Bundlers were not run again beside it.
+A second seed draws other machines:
+
+| | No fault | Packets of 1,500 bytes, with TCP's window | 99 pass on nothing |
+|---|---|---|---|
+| Bundlers | 1,384/5,288, and two terms lost | 1,285/4,439 | not run |
+| Crews | 685/945 | 778/1,166 | 825/1,178 |
+
+**Beside 0.7.0.** Its bundlers' frames are still served, and one of its validators serves in a crew only in the first place. Twelve real validators on one machine, six of each release, carried large blocks both ways with a clean audit.
 
 A block every 50 ms, and not 100, gave 613/863 against 628/866, for 40% more blocks. It was left alone.
 
