@@ -175,6 +175,7 @@
 - [Room: a ceiling on what programs keep](room.md)
 - [Booking: room is sold at acceptance](booking.md)
 - [Room as fuel: a ceiling, and a way out](room-as-fuel.md)
+- [What 0.7.0 lost in the ledger](what-0.7.0-lost.md)
 - [Lodging: paying an address that was not booked](lodging.md)
 - [The authenticated store](state-store.md)
 - [The door under a flood](door.md)

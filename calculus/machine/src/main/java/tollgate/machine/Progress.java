@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
@@ -69,20 +70,28 @@ public record Progress(
         deployment, phase, reductions, other, credits, legs, output, errorOutput, events, notices);
   }
 
-  /** One for each deployment, in the order of their first parts. */
-  public static List<Progress> joinedById(List<Progress> parts) {
+  /**
+   * One entry for each deployment, in the order of their first parts.
+   *
+   * @param amend is given each that had several parts, with the position of the first of them
+   */
+  public static List<Progress> joinedById(
+      List<Progress> parts, BiFunction<Progress, Integer, Progress> amend) {
     HashIndex ids = new HashIndex(parts.size());
     List<Progress> joined = new ArrayList<>(parts.size());
+    int[] firsts = new int[parts.size()];
     Map<Integer, List<Progress>> several = new HashMap<>();
-    for (Progress part : parts) {
+    for (int position = 0; position < firsts.length; position++) {
+      Progress part = parts.get(position);
       int at = ids.number(part.deployment);
       if (at == joined.size()) {
+        firsts[at] = position;
         joined.add(part);
       } else {
         several.computeIfAbsent(at, _ -> new ArrayList<>(List.of(joined.get(at)))).add(part);
       }
     }
-    several.forEach((at, all) -> joined.set(at, joined(all)));
+    several.forEach((at, all) -> joined.set(at, amend.apply(joined(all), firsts[at])));
     return joined;
   }
 

@@ -241,19 +241,15 @@ final class DirectCalls implements Elsewhere {
     due.forEach(result -> all.add(result.progress()));
     calls.forEach(result -> all.add(result.progress()));
     all.addAll(ofMachine);
-    List<Progress> joined = Progress.joinedById(all);
-    if (joined.size() < all.size() && books.has(CHARGES_LAST)) {
-      Map<Hash, Result> byId = HashMap.newHashMap(calls.size());
-      calls.forEach(call -> byId.putIfAbsent(call.progress().deployment(), call));
-      joined.replaceAll(it -> charged(it, byId.get(it.deployment())));
-    }
-    return joined;
+    return Progress.joinedById(all, (whole, first) -> charged(whole, first - due.size()));
   }
 
-  private static Progress charged(Progress whole, @Nullable Result call) {
-    return call == null || call.progress().phase() == Progress.Phase.LATER
-        ? whole
-        : whole.with(call.bill().charge(whole.credits()));
+  /** Charges a call again that has had more credits since. Any other position is left as it is. */
+  private Progress charged(Progress whole, int call) {
+    boolean isCall = call >= 0 && call < calls.size() && whole.phase() != Progress.Phase.LATER;
+    return isCall && books.has(CHARGES_LAST)
+        ? whole.with(calls.get(call).bill().charge(whole.credits()))
+        : whole;
   }
 
   /** What a deployment's work took from the balances of services. */
