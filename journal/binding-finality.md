@@ -18,8 +18,8 @@
 - Doors count what is queued as backlog until it runs, for up to 10 s.
 - Deadlines are held contract by contract. A call also holds the services behind its imports, whose ids are stored with it, since an import may end while it waits. One held clock for all would let any payer with a timer stop everyone's calls. `now()` is not set back for a queued call, since a service could then see time go backwards.
 
-**Measured.** On four real validators, all 5,000 ran after the restart, where 716 had not. At 500 a second in four simulated regions, three cuts with blocks were final after an epoch's last, and now none is. A forecast of 96 overloaded validators was the same to the millisecond with and without the voters' new checks.
+**Measured.** On four real validators, all 5,000 ran after the restart, where 716 had not. In a burst of heavy calls with 4 s left, all 819 that were final in time ran, where 329 of 888 had expired. With 2 s left, five cold processes on five cores stored no cut in time, so that try showed nothing. At 500 a second in four simulated regions, three cuts with blocks were final after an epoch's last, and now none is. A forecast of 96 overloaded validators was the same to the millisecond with and without the voters' new checks.
 
-**Cost.** A queued deployment has one more receipt and one record. The effect on rate has not been measured.
+**Cost.** A queued deployment has one more receipt and one record. Each cut prices up to half a cut of the queue again, whether or not those then run. The effect on rate has not been measured by itself. The load's audit at first took the first receipt for the run, and reported false violations: every reader of a stream must pass over it.
 
 **Left.** `Orphans` and the lane's second tries stay while rules 7 run, and for entries that came without their program. [The promises](../docs/promises.md#final-blocks) say which deadlines do not wait.

@@ -19,7 +19,16 @@ The leader had a window of its own, of 4 MiB a core from proposal to certificate
 
 When every vote is needed, the slowest machine's run is part of the path, and no round shows it. So a door gives retries more room by the square of its own idle share. That share used to count only below half a core, and by its fourth power, which left nothing at the third to a half that the survivors of the real run used.
 
-**Measured.** The same four validators carried 3,471 a second with none unserved, at 1,309 / 2,710 ms, on half of their cores. That is one audited run on a busy machine, with a path of 2 rounds and 750 ms of queue.
+**Measured.** The same four validators carried all 3,500 a second, on half of their cores. With the round alone, a path of 2 rounds and 750 ms of queue, the wait was 1,309 / 2,710 ms. With the rest, but before the two fixes from the run of 300 below, it was 1,241 / 1,656. Each is one audited run on a busy machine.
+
+**What it costs.** In a true overload those who get in wait longer. Four validators that shared two cores were offered 7,500 a second, twice each, on a machine that was busy and whose builds differed in much else:
+
+| | Carried | Median wait of those served | The same after it, at 1,200 a second |
+|---|---|---|---|
+| Before | 3,699; 3,417 | 1,494; 1,506 | 496; 531 |
+| Now | 3,058; 3,693 | 2,058; 2,660 | 600; 669 |
+
+The rates are within the noise. Retries still keep the cores full after an overload, until their windows close.
 
 In the simulator, with one of four dead and another's syncs at 300 ms, doors admit all of 10,000, and 5,488 if they are not told the round. With a needed validator that can run only 500 or 1,000 of the 1,500 offered a second, the network carries what that one can. At 500 there is first one silence of 4 s, for a cut of 2,550.
 
