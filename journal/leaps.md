@@ -30,14 +30,30 @@ Single runs, on a shared machine whose load average was 15 to 70, so compare onl
 | 0.7.0, on a quieter machine | 258; 14.5 s; 1,211 a second |
 | Leaps, running cuts while it fetches | 440; 23.6 s; 449 |
 | Resting while it fetches, merged changes, and 2 s to answer | 40; 3.3 s; 2,104 |
+| A server whose link closes is given up at once, among other changes | 45; 1.0 s; 1,989 |
 
 - **Running while fetching seemed free, and was fatal.** The loop got a quarter of a third of a core, read its links seconds late, and took every server for silent. The first leap came after 35 s.
-- **A deployment changes 900 bytes, not 267.** That figure was merged over seconds. Servers now merge what they send, which gives 350, and spares the slow one the sort. The three changes of the last row were not timed apart.
+- **A deployment changes 900 bytes, not 267.** That figure was merged over seconds. Servers now merge what they send, which gives 350, and spares the slow one the sort. The three changes of the third row were not timed apart.
 
 | Build | Seconds until it serves, after 30 s away at 6,400 a second |
 |---|---|
 | 0.7.0 | 69, 97 |
 | Leaps | 72 |
 | The compilers keep their priority, vectors warm up meanwhile, it rests only after 40 s, and a server may spend 0.5 s at once | 48 |
+| Older changes come from the log | 46 |
 
-It is at the present, and votes, after 22 to 26 s. **The rest is the JVM's warm-up:** of the 48 s, the compilers took 15.5, the collector 3.6, the loop 8.0, and running, leaping and checking 11.9.
+It is at the present, and votes, after 20 to 26 s. **The rest is the JVM's warm-up:** of the 48 s, the compilers took 15.5, the collector 3.6, the loop 8.0, and running, leaping and checking 11.9.
+
+## On 300 real validators
+
+One run, at 10,000 a second, on hosts with 3 to 10% of their time idle and up to half stolen. It had only the changes in memory. No leap was false, and about 90 validators leapt at least once in 55 s with no fault.
+When 99 were killed, one survivor was 200 cuts behind, and receipts stopped for 13.5 s.
+
+| Seen | Cause | Now |
+|---|---|---|
+| That one made a leap of 15 MB each 6 s, with its `execute` thread nearly idle | By reading: a link got one read of 32 KiB in each turn of the loop, and a starved loop makes few turns | A link that owes us state gets 16 |
+| It had left its leaps for a snapshot when 80 cuts behind, which took 13 s | Leaps that only held the gap counted as failing | Within 200 heights, any leap counts |
+| Marginal ones ran nine tenths of the cuts, and leapt each 10 s | They had no CPU to spare, and fetching the skipped receipts took some | Those are asked for only while level with the quorum |
+| Most of the 99 came back by snapshots | Memory held under 30 s | The log serves older changes, and after two near peers it asks far ones |
+
+These four were not measured apart. **A leap is not cheap for the collector:** its copies of the pages all survive, and on marginal validators the collector's time doubled. Hashing the staged pages without keeping them, and then changing the real ones in place, would avoid that for twice the hashing. It has not been tried.

@@ -606,6 +606,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Old receipts that only a slow peer or leaver has are never fetched](slow-sole-holder.md) | none | [`BackfillTest.aGapIsFilledFromASlowSoleHolderWhileOthersDenyInTime`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.anArchiveWaitsForALeaverBehindTheSlowestLinks`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Disks that had been slow kept timeouts stretched](slow-syncs-remembered.md) | none | [`PacemakerTest.aLeaderThatWasPausedWhileDisksWereSlowIsReplacedSoonAfterTheyAreQuick`](../../network/consensus/src/test/java/tollgate/consensus/PacemakerTest.java) |
 | [A slow validator deposes a sound leader](slow-validator-deposes-a-leader.md) | none | [`ObjectionsTest.oneThatRunsCutsLateEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
+| [A validator that is merely slow leaves no fault to spare](slow-validator-leaves-no-spare.md) | `load/slow-validator-leaves-no-spare` | [`LeapsTest.aSlowValidatorIsStillASpare`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [`devnet up` could list as unready a validator that it had just seen ready](slow-validator-shown-unready.md) | none | [`DevnetCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/DevnetCommandTest.java), only under such pauses. A test of its own would depend on timing |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A small disk fills at a high rate before history is rationed](small-disk-fills-at-a-high-rate.md) | none | [`SmallDiskTest.paymentsCannotFillASharedDiskAndAllThatAreAdmittedAreAnswered`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |

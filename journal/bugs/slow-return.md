@@ -15,7 +15,7 @@
 Neither was measured again at that size. The test models the first, with a cost for each chunk.
 
 **Tried.** On four real validators with 6 million purses, at a load average of 74 on 32 cores, one that had missed 2,048 heights served after 4.4 s, and a wiped one after 8.3 s. The fetch of changes took 153 ms for 1,025 chunks.
-So a round trip for each chunk matters only with hundreds of thousands of them, and the slow cases that were seen lacked CPU for the replay. No change can give them that: every validator must run every cut after its snapshot.
+So a round trip for each chunk matters only with hundreds of thousands of them, and the slow cases that were seen lacked CPU for the replay.
 Skipping unchanged chunks would not help either, since a minute of the peak changes nearly all. Checking several chunks in one job would pass the test, and gain nothing real.
 
 **Fetches without end are mended.** [On 300 validators](../300-validators.md), those who took up to 104 s had fetched again and again. A fetch replaces the ledger, and a new ledger is cold, so it loses ground at first. That called for the next fetch.
@@ -29,6 +29,9 @@ The simulator shows it if each ledger runs at a third of the network's pace for 
 A fetch must now leave half the gap that the last one left, or its ledger gets 600 more heights in which to warm up. That is forgotten only within 32 heights of the network, and 10 s after the fetch.
 The cost: a validator that can never keep up stays out for longer between fetches, where it had served for moments.
 
-**What remains** is a core that is too slow for even one fetch in 60 s.
+**[Leaps](../leaps.md) mend the race with the network,** if peers still have the changes, which is for a minute or two. `SlowFetchTest.itDoesIfPeersStillHaveThoseChangesInMemory` is the failing test's story with them, and passes.
+On four validators of one core at 80% of the limit (`load/return-at-80-percent`), one served after 46 and 48 s, where it had taken 69 and 97. The target of 30 s is missed: it is at the present after about 20 s, and spends the rest compiling.
+
+**What remains** is that warm-up, and a longer absence on a core that is too slow for even one fetch in 60 s.
 
 [Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.
