@@ -92,7 +92,8 @@ class RouteTest {
   private static Anchor anchorAt(int height) {
     Anchor first = Anchor.genesis(COMMITTEE);
     Hash lanes = first.sequences().digest();
-    var content = new Cut.Content(height, first.cut().link(), height, 0, List.of(), lanes, new BitSet());
+    var content =
+        new Cut.Content(height, first.cut().link(), height, 0, List.of(), lanes, new BitSet());
     return new Anchor(new Cut(content), first.sequences());
   }
 
@@ -100,7 +101,9 @@ class RouteTest {
     Checkpoint last = chain.getLast();
     Hash statement = last.ballot().statement(COMMITTEE.domain());
     var each =
-        IntStream.range(0, signers).mapToObj(i -> FakeSignatures.signer(i).vote(statement)).toList();
+        IntStream.range(0, signers)
+            .mapToObj(i -> FakeSignatures.signer(i).vote(statement))
+            .toList();
     BitSet voters = new BitSet();
     voters.set(0, signers);
     var votes = new Votes(last.ballot(), voters, COMMITTEE.scheme().add(each).orElseThrow());

@@ -231,13 +231,18 @@ final class LeapsTest {
     assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isPositive();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 300, 700, 1_100, 1_500})
-  void noLeapHidesADrift(int laterMs) {
+  @Test
+  void noLeapHidesADrift() {
     rig.member(3).setSpeed(SLOW);
     rig.payFor(8);
-    rig.world.runFor(laterMs * 1_000L);
-    rig.member(3).tamperUnready();
+    UnaryOperator<Message> tamperingAsChangesCome =
+        said -> {
+          if (said instanceof Message.ChangesSlice && !rig.member(3).isTampered()) {
+            rig.member(3).tamperUnready();
+          }
+          return said;
+        };
+    rig.members().limit(3).forEach(server -> rig.lie(server, tamperingAsChangesCome));
     rig.payFor(8);
 
     assertThat(rig.count(3, Count.DRIFTS)).isEqualTo(1);
