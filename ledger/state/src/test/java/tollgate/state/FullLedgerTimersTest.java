@@ -16,21 +16,6 @@ import tollgate.state.ServiceStory.Published;
 /** A stranger who fills the ledger may make a service late, and never chooses its branch. */
 class FullLedgerTimersTest {
   private static final int CAPACITY_BYTES = 128 << 10;
-  private static final String RENT =
-      """
-      %s {
-        cell pot: Stack
-        cell fuel: Stack = draw(owner, 900)
-        table paid: Nat -> ()
-        method begin(all: Stack) { pot = all; pay(1_100_000) at 1_100_000 }
-        private method note() { () }
-        private method pay(due: Int) {
-          deposit(pot.split(min(10, count(pot))) else (), owner)
-          %s
-          if (count(pot) == 0) { return }
-          pay(toInt(due + 1000) else 0) at due + 1000 from fuel else { emit("else"); refund(pot) }
-        }
-      }""";
   private static final String ROW = "paid.put(count(pot))";
 
   private final Exchange exchange =
@@ -100,8 +85,7 @@ class FullLedgerTimersTest {
   }
 
   private void beginRent(String ending, String growth) {
-    story.call(
-        1, "rent.begin(draw(wallet, 50))", story.deploy("rent", RENT.formatted(ending, growth)));
+    story.call(1, "rent.begin(draw(wallet, 50))", story.deploy("rent", rentWith(ending, growth)));
   }
 
   private void fill() {
@@ -133,5 +117,23 @@ class FullLedgerTimersTest {
         .flatMap(it -> it.effects().events().stream())
         .map(Effects.Event::value)
         .toList();
+  }
+
+  private static String rentWith(String ending, String growth) {
+    return """
+      %s {
+        cell pot: Stack
+        cell fuel: Stack = draw(owner, 900)
+        table paid: Nat -> ()
+        method begin(all: Stack) { pot = all; pay(1_100_000) at 1_100_000 }
+        private method note() { () }
+        private method pay(due: Int) {
+          deposit(pot.split(min(10, count(pot))) else (), owner)
+          %s
+          if (count(pot) == 0) { return }
+          pay(toInt(due + 1000) else 0) at due + 1000 from fuel else { emit("else"); refund(pot) }
+        }
+      }"""
+        .formatted(ending, growth);
   }
 }

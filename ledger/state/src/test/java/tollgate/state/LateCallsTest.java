@@ -11,11 +11,6 @@ import tollgate.machine.Budget;
 
 /** A call that is accepted before a deadline comes before it, whatever a stranger sends. */
 class LateCallsTest {
-  private static final String ESCROW =
-      """
-      new out(`rho:io:stdout`), confirm, delivered, verdict in {
-        publish confirm | contract confirm(@key: Int) = { if (key == 1) { delivered!() } } | %s
-      }""";
 
   private static final String UNTIL =
       "for (<- delivered) { out!(true) } until now() + 5000 else { out!(false) }";
@@ -82,7 +77,7 @@ class LateCallsTest {
   /** Slices are of the usual size, but a cut has time for little more than one. */
   private static String race(String deadline, String body) {
     Exchange exchange = new Exchange(new Budget(1_000, 16_000, 0, 1_000, 1_000, 100_000));
-    CheckedCut.Entry escrow = exchange.deploy(0, ESCROW.formatted(deadline));
+    CheckedCut.Entry escrow = exchange.deploy(0, escrowWith(deadline));
     exchange.cut(escrow);
     CheckedCut.Entry call = exchange.callOf(1, "import confirm\n" + body, escrow, "confirm");
     exchange.cut(call);
@@ -95,5 +90,13 @@ class LateCallsTest {
             .flatMap(it -> it.effects().output().stream())
             .distinct()
             .toList();
+  }
+
+  private static String escrowWith(String deadline) {
+    return """
+      new out(`rho:io:stdout`), confirm, delivered, verdict in {
+        publish confirm | contract confirm(@key: Int) = { if (key == 1) { delivered!() } } | %s
+      }"""
+        .formatted(deadline);
   }
 }
