@@ -20,6 +20,6 @@
 
 **Measured.** On four real validators, all 5,000 ran after the restart, where 716 had not. In a burst of heavy calls with 4 s left, all 819 that were final in time ran, where 329 of 888 had expired. With 2 s left, five cold processes on five cores stored no cut in time, so that try showed nothing. At 500 a second in four simulated regions, three cuts with blocks were final after an epoch's last, and now none is. A forecast of 96 overloaded validators was the same to the millisecond with and without the voters' new checks.
 
-**Cost.** A queued deployment has one more receipt and one record. Each cut prices up to half a cut of the queue again, whether or not those then run. The effect on rate has not been measured by itself. The load's audit at first took the first receipt for the run, and reported false violations: every reader of a stream must pass over it.
+**Cost.** A queued deployment has one more receipt and one record. Each cut prices up to half a cut of the queue again, whether or not those then run. With heavy calls of 4,000 bytes that took a cut from 8.8 to 10.8 million ticks, past `BenchesTest`'s bound, so a turn now ends after 128 KiB of heavy calls' arguments. The effect on rate has not been measured by itself. The load's audit at first took the first receipt for the run, and reported false violations: every reader of a stream must pass over it.
 
 **Left.** `Orphans` and the lane's second tries stay while rules 7 run, and for entries that came without their program. [The promises](../docs/promises.md#final-blocks) say which deadlines do not wait.

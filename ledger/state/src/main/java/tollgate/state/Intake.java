@@ -64,7 +64,7 @@ final class Intake {
   private static final int CUTS_PER_OUTSIZED = 4;
 
   /** A direct call that declares more work is heavy: a {@link #FEW} such fill a cut. */
-  private static final long LIGHT_TICKS_MAX = 32_000;
+  static final long LIGHT_TICKS_MAX = 32_000;
 
   private static final int CUTS_PER_HEAVY_FIRST = 16;
 

@@ -22,6 +22,9 @@ import tollgate.protocol.Intent;
  * weighs.
  */
 final class QueueTurn {
+  /** A cut runs few heavy calls, so it would read more of their arguments only to put them back. */
+  private static final int HEAVY_BYTES_MAX = 128 << 10;
+
   private final List<Candidate> candidates = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> loaded = new HashMap<>();
   private final Set<ProgramSize> weighed = new HashSet<>();
@@ -29,6 +32,7 @@ final class QueueTurn {
   private final Pricing pricing;
   private final int weightMax;
   private long weight;
+  private long heavyBytes;
 
   /** It has half of the cut, and what the cut's own entries leave of the rest. */
   QueueTurn(Books books, CheckedCut cut, Pricing pricing) {
@@ -56,6 +60,7 @@ final class QueueTurn {
     return (int) Math.min(weight, weightMax);
   }
 
+  /** Takes it if it fits, and says whether another may. */
   private boolean take(FinalQueue.Place place) {
     Intent intent = queue.intentAt(place);
     VerifiedProgram program = loaded.computeIfAbsent(place.program(), queue::program);
@@ -71,7 +76,8 @@ final class QueueTurn {
     Call call = Call.of(intent, program).orThrow();
     Candidate.Wait wait = new Candidate.Wait(0, place.arrival().timeMs(), true);
     candidates.add(pricing.candidate(call, pricing.needOf(call), imports, wait, null));
-    return true;
+    heavyBytes += call.work() > Intake.LIGHT_TICKS_MAX ? call.argumentBytes() : 0;
+    return heavyBytes < HEAVY_BYTES_MAX;
   }
 
   private long weighIfNew(ProgramSize program) {
