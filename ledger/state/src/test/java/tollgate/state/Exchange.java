@@ -265,7 +265,10 @@ final class Exchange {
             name -> ledger.openShapes(name).stream().findFirst().map(ChannelType::of));
     pinned.computeIfAbsent(
         source,
-        _ -> Prover.prove(source, Options.DEFAULT.withImports(imports)).orThrow().program());
+        _ ->
+            Prover.prove(source, Options.DEFAULT.withImports(imports).acceptingTolls())
+                .orThrow()
+                .program());
     return deploy(user, source, arguments);
   }
 
