@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Hop;
 
 /** Blocks that are too large to go with cuts, among liars. Times here are simulated. */
+@Execution(ExecutionMode.SAME_THREAD) // Several such clusters do not fit in the heap.
 final class CrewsTest {
   private static final int SIZE = 128;
   private static final int PER_SECOND = 100;

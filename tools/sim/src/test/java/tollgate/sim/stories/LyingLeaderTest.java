@@ -104,7 +104,9 @@ class LyingLeaderTest {
     assertFetchesCuts(() -> new Payers(rig, others).payFor(12));
   }
 
+  /** Leaps would keep them near though they fetched no cut. */
   private void assertFetchesCuts(Runnable load) {
+    rig.withoutLeaps();
     int region = (leader + 1) % 4;
     rig.cluster
         .conditions()
