@@ -43,6 +43,16 @@ A second seed draws other machines:
 | Bundlers | 1,384/5,288, and two terms lost | 1,285/4,439 | not run |
 | Crews | 685/945 | 778/1,166 | 825/1,178 |
 
+**On 300 real validators** of two cores at 10,000 a second, with no fault, one run just before crews and one just after. Other changes came between them, and the hosts were noisy in both. These are medians over validators, in three spans of 20 s:
+
+| | Before | After |
+|---|---|---|
+| From a block to its cut, ms | 300 to 375 | 223 to 248 |
+| From a block to its finality, ms | 681 to 767 | 519 to 529 |
+| Fetches of blocks in 20 s | 82 to 92 | 6 to 10 |
+
+Crews did nothing for the kill of 99 that followed. Every survivor was then needed, and no receipt came for 19 s, while one on a starved host fetched a snapshot.
+
 **Beside 0.7.0.** Its bundlers' frames are still served, and one of its validators serves in a crew only in the first place. Twelve real validators on one machine, six of each release, carried large blocks both ways with a clean audit.
 
 A block every 50 ms, and not 100, gave 613/863 against 628/866, for 40% more blocks. It was left alone.
