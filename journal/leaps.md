@@ -40,7 +40,7 @@ Single runs, on a shared machine whose load average was 15 to 70, so compare onl
 | 0.7.0 | 69, 97 |
 | Leaps | 72 |
 | The compilers keep their priority, vectors warm up meanwhile, it rests only after 40 s, and a server may spend 0.5 s at once | 48 |
-| Older changes come from the log | 46 |
+| Older changes come from the log | 46, and 37 on a calmer machine |
 
 It is at the present, and votes, after 20 to 26 s. **The rest is the JVM's warm-up:** of the 48 s, the compilers took 15.5, the collector 3.6, the loop 8.0, and running, leaping and checking 11.9.
 
@@ -57,3 +57,8 @@ When 99 were killed, one survivor was 200 cuts behind, and receipts stopped for 
 | Most of the 99 came back by snapshots | Memory held under 30 s | The log serves older changes, and after two near peers it asks far ones |
 
 These four were not measured apart. **A leap is not cheap for the collector:** its copies of the pages all survive, and on marginal validators the collector's time doubled. Hashing the staged pages without keeping them, and then changing the real ones in place, would avoid that for twice the hashing. It has not been tried.
+
+**A second run, with those four, was silent for 19 s.** Only 19 snapshots were begun in all, so most of the 99 came back by leaps. But survivors on hosts that stole half their time still made one leap of 10 MB in 5 to 10 s, with `execute` idle. So the pace of reading was not the only cause, if it was one.
+One of them then traded its ledger for a snapshot, 110 cuts behind, and that took 19 s. One that has leapt in the last 40 s now keeps its ledger within 200 heights, whatever fails. That has been tried only in the simulator.
+
+**Why those fetches are slow is not known.** The next guess is the server: each slice of 448 KiB waits its turn for the bulk worker, behind history, within 15% of the time by the clock, and passes the loop twice. Count lost fetches and time each stage before changing that.

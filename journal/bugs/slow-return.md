@@ -30,7 +30,7 @@ A fetch must now leave half the gap that the last one left, or its ledger gets 6
 The cost: a validator that can never keep up stays out for longer between fetches, where it had served for moments.
 
 **[Leaps](../leaps.md) mend the race with the network,** if peers still have the changes, which is for a minute or two. `SlowFetchTest.itDoesIfPeersStillHaveThoseChangesInMemory` is the failing test's story with them, and passes.
-On four validators of one core at 80% of the limit (`load/return-at-80-percent`), one served after 46 and 48 s, where it had taken 69 and 97. The target of 30 s is missed: it is at the present after about 20 s, and spends the rest compiling.
+On four validators of one core at 80% of the limit (`load/return-at-80-percent`), one served after 37 to 48 s, where it had taken 69 and 97. The target of 30 s is missed: it is at the present after about 20 s, and spends the rest compiling.
 
 **What remains** is that warm-up, and a longer absence on a core that is too slow for even one fetch in 60 s.
 

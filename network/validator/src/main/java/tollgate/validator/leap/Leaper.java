@@ -21,7 +21,7 @@ public final class Leaper {
   /** A snapshot is put off for as long as leaps take an eighth off the gap in this time. */
   private static final long GAIN_MICROS = 10_000_000;
 
-  /** A snapshot would leave about this gap, so within it any leap counts as a gain. */
+  /** A snapshot would leave about this gap, so one who leaps within it wants none. */
   private static final long SNAPSHOT_GAP_HEIGHTS = 200;
 
   private static final long LOG_GAP_MICROS = 10_000_000;
@@ -72,9 +72,11 @@ public final class Leaper {
 
   /** Whether leaps are likely to reach the present, so that no snapshot is needed. */
   public boolean isGaining() {
+    boolean isNear =
+        progress.hasLeaptLately()
+            && progress.networkHeight() - patient.executedHeight() < SNAPSHOT_GAP_HEIGHTS;
     return patient.mayLeap()
-        && !servers.haveFailed()
-        && loop.nowMicros() - gainedMicros < GAIN_MICROS;
+        && (isNear || (!servers.haveFailed() && loop.nowMicros() - gainedMicros < GAIN_MICROS));
   }
 
   public void tick() {

@@ -80,6 +80,10 @@ public final class Progress {
     return isTrailing && !isOnTrial && height < networkHeight();
   }
 
+  boolean hasLeaptLately() {
+    return loop.nowMicros() - WARMING_MICROS < landedMicros;
+  }
+
   long networkHeight() {
     return heightKnownFor(0);
   }
@@ -97,8 +101,7 @@ public final class Progress {
     onAsked();
     long now = loop.nowMicros();
     // Leaps in a row are one way, with no trial between.
-    keepsLeaping =
-        now - WARMING_MICROS < landedMicros && (keepsLeaping || now - CLOSE_MICROS > landedMicros);
+    keepsLeaping = hasLeaptLately() && (keepsLeaping || now - CLOSE_MICROS > landedMicros);
     landedMicros = now;
     if (isOnTrial) {
       long trailedMicros = Math.max(0, now - trailingSinceMicros - WARMING_MICROS);

@@ -173,6 +173,19 @@ final class LeapsTest {
     assertIsBack();
   }
 
+  @Test
+  void aSpellOfLostFetchesNearThePresentCostsNoLedger() {
+    rig.member(3).setSpeed(Speed.running(4));
+    rig.payFor(10);
+    rig.members().limit(3).forEach(server -> rig.lie(server, telling(Falsehood.NO_CHANGES)));
+    for (int second = 0; second < 12; second++) {
+      rig.payFor(1);
+      assertThat(rig.at(3).phase()).isEqualTo(Phase.CATCHING_UP);
+    }
+
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
   enum Falsehood {
     CHANGED_CHANGES,
     SHORT_CHANGES,
