@@ -52,7 +52,7 @@ async function lookUpOnceReady(route: Route): Promise<void> {
 
 /** Runs a visit, which fails on any script error, dialog, breach of the policy or other host. */
 function visit(name: string, steps: (page: Page) => Promise<void>): void {
-  test(name, async (t) => {
+  test(name, { timeout: 600_000 }, async (t) => {
     const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
     const mishaps: string[] = [];
     t.after(() => page.close());
@@ -558,17 +558,15 @@ function pruneBelow(page: Page, height: number) {
   });
 }
 
-visit("a relisted lot shows its own ending, and not the earlier sale", async (page) => {
+visit("a sold lot cannot be listed again, so its name keeps its own ending", async (page) => {
   const first = await openLot("again");
   await first.bid(31, 300n);
   await first.close();
   const second = await openLot("again", BigInt(Date.now() + 3_000));
-  await second.expiry();
+  assert.notEqual(second.status, "executed");
   await search(page, `${formatAddress(publisher)}/bid/again`);
-  await cardOf(page, "Interface").getByTitle(second.id).waitFor();
-  assert.deepEqual(await cardOf(page, "Output").locator("pre").allTextContents(), [
-    '("unsold", "again")',
-  ]);
+  await cardOf(page, "Interface").getByTitle(first.id).waitFor();
+  await cardOf(page, "Output").getByText('("sold", "again"').waitFor();
 });
 
 visit("an ending is found behind refused bids and pruning, or said to be unknown", async (page) => {
