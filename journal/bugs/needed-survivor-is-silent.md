@@ -1,0 +1,11 @@
+# When a third fail at full load, one slow survivor can stop receipts for 20 s
+
+- Ids: none
+- Status: open
+- Found by: [runs on 300 validators](../full-load-faults-on-real-machines.md)
+- Test: none. The simulator's slow survivors pass
+- Meanwhile: keep cores to spare, and replace machines that show `catching-up` under the usual load
+
+**Seen.** 99 of 300 were killed at 10,000 a second, on noisy hosts. No receipt came for 19 s, and then the network carried about 3,000 a second until they were back.
+
+**Cause.** Every survivor's vote was needed. One had begun to fetch a snapshot seconds before the kill, and 21 MiB took it 19 s. Afterwards the slowest machine set the rate.
