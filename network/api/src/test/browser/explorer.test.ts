@@ -236,9 +236,9 @@ visit("a long history comes in pages", async (page) => {
 });
 
 visit("a purse shows who signs for it now", async (page) => {
-  const [first, next] = [Account.first(SigningKey.development(40)), SigningKey.development(41)];
+  const [first, next] = [Account.first(SigningKey.development(28)), SigningKey.development(29)];
   const { height } = await net.submit(replaceOwners(net.network, first, first.withOwners([next])));
-  await net.run("balance", "dev:40", "--validator", "0", "--min-height", String(height));
+  await net.run("balance", "dev:28", "--validator", "0", "--min-height", String(height));
   await search(page, formatAddress(first.address));
   await cardOf(page, "Owners").getByText(formatPublicKey(next.publicKey)).waitFor();
 });
