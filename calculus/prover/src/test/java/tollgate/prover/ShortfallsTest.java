@@ -74,6 +74,25 @@ class ShortfallsTest {
     assertThat(Prover.prove(source.formatted("abort \"no\""))).isInstanceOf(Proof.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"charge(); sold += 1", "sold += 1; charge()"})
+  void norByAReturnToACallerThatSells(String sale) {
+    String source =
+        """
+        purse owner
+        service "shop" ends by 9000 to owner {
+          cell sold: Nat
+          cell till: Stack
+          private method charge() { deposit(till.split(100) else %s, owner) }
+          method buy() { %s }
+        }""";
+
+    assertThat((Unproved) Prover.prove(source.formatted("return", sale)))
+        .returns("stack-misuse", Unproved::code)
+        .returns(5, Unproved::line);
+    assertThat(Prover.prove(source.formatted("abort \"no\"", sale))).isInstanceOf(Proof.class);
+  }
+
   private static String shop(String code) {
     String change = code.contains("pot.split") ? "; refund(pay)" : "";
     return """

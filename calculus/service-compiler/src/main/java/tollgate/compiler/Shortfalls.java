@@ -20,7 +20,6 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
-import tollgate.kernel.service.Type;
 
 /**
  * Finds the splits that may have too few and go on all the same, so that a shortfall passes for a
@@ -45,11 +44,11 @@ public final class Shortfalls {
   private final SortedSet<Integer> found;
   private Known known = new Known(new HashMap<>(), new HashSet<>());
 
-  /** Whether a {@code return} gives a value to code of the same service, which goes on with it. */
-  private final boolean answersWithin;
+  /** Whether a {@code return} leads to code of the same service, which goes on. */
+  private final boolean returnsWithin;
 
-  private Shortfalls(SortedSet<Integer> found, boolean answersWithin) {
-    this.answersWithin = answersWithin;
+  private Shortfalls(SortedSet<Integer> found, boolean returnsWithin) {
+    this.returnsWithin = returnsWithin;
     this.found = found;
   }
 
@@ -71,11 +70,8 @@ public final class Shortfalls {
       }
     }
     for (int i = 0; i < routines.size(); i++) {
-      Routine routine = routines.get(i);
       // The methods follow the entry.
-      boolean answersWithin =
-          called.contains(i - 1) && !routine.signature().result().equals(Type.UNIT);
-      new Shortfalls(found, answersWithin).follow(routine.body());
+      new Shortfalls(found, called.contains(i - 1)).follow(routines.get(i).body());
     }
     return found.stream().map(Shortfalls::refusal).toList();
   }
@@ -86,7 +82,7 @@ public final class Shortfalls {
         "the stack may have too few for this split, and its `else` goes on as if it had enough",
         Position.line(at),
         Position.column(at),
-        "Write `else abort \"why\"`, or leave with a `return` that gives no value to another method. To take as many as there are, write `stack.upTo(amount)`.");
+        "Write `else abort \"why\"`, or `return` from a method that no other code of the service calls. To take as many as there are, write `stack.upTo(amount)`.");
   }
 
   /** Goes past a term, and gives its value. */
@@ -149,7 +145,7 @@ public final class Shortfalls {
 
   private boolean goesOn(Term otherwise) {
     return FlowGraph.completes(otherwise)
-        || (answersWithin
+        || (returnsWithin
             && Subterms.of(otherwise).stream().anyMatch(Term.Return.class::isInstance));
   }
 
