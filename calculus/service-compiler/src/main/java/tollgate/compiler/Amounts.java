@@ -67,8 +67,53 @@ final class Amounts {
     };
   }
 
-  /** Whether an amount is sure to be at most a count, which is never negative. */
+  /** Whether an amount is sure to be at most a count, and no sum that may come out negative. */
   boolean fits(int amount, int count, Set<AtMost> shown) {
+    return isUpTo(amount, count)
+        || (isAtMost(amount, count, shown) && !mayBeNegative(amount, shown));
+  }
+
+  /** As {@code upTo} is compiled, which asks for no exact amount. */
+  private boolean isUpTo(int amount, int count) {
+    return forms.get(amount) instanceof Result(Primitive op, List<Integer> operands)
+        && op == Primitive.MIN
+        && operands.contains(count);
+  }
+
+  private boolean mayBeNegative(int amount, Set<AtMost> shown) {
+    Set<Integer> doubtful = new HashSet<>();
+    for (int value = 0; value <= amount; value++) {
+      if (mayBeNegativeByForm(value, shown, doubtful) && !isAtLeast(value, 0, shown)) {
+        doubtful.add(value);
+      }
+    }
+    return doubtful.contains(amount);
+  }
+
+  private boolean mayBeNegativeByForm(int value, Set<AtMost> shown, Set<Integer> doubtful) {
+    if (!(forms.get(value) instanceof Result(Primitive op, List<Integer> operands))) {
+      return forms.get(value) instanceof Constant(long number) && number < 0;
+    }
+    return switch (op) {
+      case NEGATE -> true;
+      case SUBTRACT -> !covers(operands.getFirst(), operands.getLast(), shown);
+      case MAX -> doubtful.containsAll(operands);
+      default -> operands.stream().anyMatch(doubtful::contains);
+    };
+  }
+
+  private boolean covers(int whole, int part, Set<AtMost> shown) {
+    return shown.contains(new AtMost(part, whole))
+        || (forms.get(part) instanceof Constant(long number) && isAtLeast(whole, number, shown));
+  }
+
+  private boolean isAtLeast(int value, long least, Set<AtMost> shown) {
+    return shown.stream()
+        .filter(it -> it.limit() == value)
+        .anyMatch(it -> forms.get(it.value()) instanceof Constant(long number) && number >= least);
+  }
+
+  private boolean isAtMost(int amount, int count, Set<AtMost> shown) {
     Set<Integer> fitting = new HashSet<>(Set.of(count));
     // A result is numbered after its operands.
     for (int value = 0; value <= amount; value++) {

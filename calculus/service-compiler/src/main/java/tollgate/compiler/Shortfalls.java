@@ -79,7 +79,7 @@ public final class Shortfalls {
   private static Diagnostic refusal(int at) {
     return new Diagnostic(
         "stack-misuse",
-        "the stack may have too few for this split, and its `else` goes on as if it had enough",
+        "the stack may have too few for this split, or the amount may be negative, and its `else` goes on as if it had enough",
         Position.line(at),
         Position.column(at),
         "Write `else abort \"why\"`, or `return` from a method that no other code of the service calls. To take as many as there are, write `stack.upTo(amount)`.");
