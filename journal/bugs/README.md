@@ -354,6 +354,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A late timer renewed its service, but could not set itself again](late-renewal-cannot-set-its-next-timer.md) | `late-renewal-cannot-set-its-next-timer` | [`ServiceEndTest.aLateTimerThatRenewsItsServiceSetsItselfAgain`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A private method's `else return` waived a price](helper-return-waives-price.md) | `helper-return-waives-price` | [`ShortfallsTest.norByAReturnToACallerThatSells`](../../calculus/prover/src/test/java/tollgate/prover/ShortfallsTest.java) |
 | [A split of a negative amount passed for one that fits](negative-split-fits.md) | `negative-split-fits` | [`ShortfallsTest.aShortfallNeverPassesForAPayment`](../../calculus/prover/src/test/java/tollgate/prover/ShortfallsTest.java) |
+| [A timer's `else return` told its caller nothing](timer-else-still-lost.md) | `timer-else-still-lost` | [`TimerElseTest.norMayItReturnEarlyToACallerThatGoesOn`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [`upgrade --withdraw` exits with 0 though the new code already runs](late-withdrawal-says-nothing.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import tollgate.kernel.Position;
 import tollgate.kernel.Program;
@@ -44,7 +45,7 @@ public final class DroppedTimers {
     }
     Stream<Routine> exposed =
         TimedMethods.fixesEndAtStart(program) ? reachedAtStart(program) : running(program);
-    Stream<Diagnostic> errors = busyElses(exposed, service).map(DroppedTimers::ofTimer);
+    Stream<Diagnostic> errors = busyElses(exposed, program).map(DroppedTimers::ofTimer);
     if (!hasMoved && earlier.stream().anyMatch(DroppedTimers::hasBusyElse)) {
       errors = Stream.concat(errors, moves.stream().map(DroppedTimers::ofNewMove));
     }
@@ -58,19 +59,24 @@ public final class DroppedTimers {
   }
 
   private static boolean hasBusyElse(Program program) {
-    return busyElses(running(program), Objects.requireNonNull(program.service()))
-        .findAny()
-        .isPresent();
+    return busyElses(running(program), program).findAny().isPresent();
   }
 
-  private static Stream<Term.Schedule> busyElses(Stream<Routine> routines, Service service) {
+  private static Stream<Term.Schedule> busyElses(Stream<Routine> routines, Program program) {
+    Service service = Objects.requireNonNull(program.service());
+    Set<Term> seen = Returns.seenByCallers(program);
     // What an `else` would have refunded is still in its cell when `on end` runs.
     boolean endSeesCells =
         Subterms.of(Objects.requireNonNull(service.ending()).onEnd().body()).stream()
             .anyMatch(it -> it instanceof Term.Cell || it instanceof Term.Call);
     return terms(routines, Term.Schedule.class)
         .filter(TimedMethods::goesOnIfUnset)
-        .filter(it -> !isDoneByTheEnd(Objects.requireNonNull(it.otherwise()), endSeesCells));
+        .filter(
+            it -> {
+              Term otherwise = Objects.requireNonNull(it.otherwise());
+              return !isDoneByTheEnd(otherwise, endSeesCells)
+                  || (seen.contains(it) && !FlowGraph.completes(otherwise));
+            });
   }
 
   /** Whether a term only stops, refunds, or ends the service. */

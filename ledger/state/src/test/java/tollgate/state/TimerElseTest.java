@@ -103,6 +103,20 @@ class TimerElseTest {
     assertThat(prove(PAY.formatted(otherwise) + CLOSE)).isInstanceOf(Proof.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"again(); emit(2)", "relay(); emit(2)", "each _ in [1, 2] { again() }"})
+  void norMayItReturnEarlyToACallerThatGoesOn(String turn) {
+    String members =
+        """
+        private method again() { pay() at now() + 1000 from fuel else return; emit(1) }
+        private method relay() { again() }
+        private method pay() { %s }
+        """
+            + CLOSE;
+    assertThat(codeOf(prove(members.formatted(turn)))).isEqualTo("dropped-else");
+    assertThat(prove(members.formatted("emit(2); relay()"))).isInstanceOf(Proof.class);
+  }
+
   @Test
   void norMayItRefundWhatTheEndWouldPayToAnother() {
     String members = PAY.formatted("refund(wages)") + CLOSE + "on end { deposit(wages, self()) }";
