@@ -9,3 +9,5 @@
 **Seen.** 99 of 300 were killed at 10,000 a second, on noisy hosts. No receipt came for 19 s, and then the network carried about 3,000 a second until they were back.
 
 **Cause.** Every survivor's vote was needed. One had begun to fetch a snapshot seconds before the kill, and 21 MiB took it 19 s. Afterwards the slowest machine set the rate.
+
+**Since then.** A validator that has lately leapt keeps its ledger while it is near the present. That is tested only in the simulator, and [leaps on such hosts](../leaps.md) still take 5 to 10 s each.

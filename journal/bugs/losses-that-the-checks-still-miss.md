@@ -1,0 +1,15 @@
+# Some sources that lose a payment or a timer still prove
+
+- Ids: none
+- Status: open
+- Found by: a model tester, trying other inputs of the fixed kinds
+- Test: none
+- Meanwhile: put a payment and its send under one `try`, take amounts as `Nat`, and `require` a timer's time to be before `endsAt()`
+
+| Source | Seen |
+|---|---|
+| `deposit(draw(payer, 900), shop)` beside a send on a computed name, such as `@("orders/" ++ branch)`, or with `try` round the send alone | It pays 900, and the order bounces on a toll |
+| A timer with `else abort`, due after an end that `on start` fixed | It neither aborts nor fires, and a worker gets nothing |
+| A split of a negative `Int` argument that was tested against the count | It takes nothing, and goes on |
+
+By reading, `on end` could also see a flag that a timer's `else return` would have skipped.
