@@ -21,4 +21,4 @@
 - While files change hands between epochs, a cut that cannot be read is not gone. The copy waits.
 - One damaged cut spoils a batch, so a failed batch is tried again as a single cut.
 
-**Tests of holds and gaps** need sources that have lost their cuts. 21 of them failed once validators kept them, and others would have passed without testing anything. Their validators now run with `Retention.withoutCuts()`, which behaves as a nearly short disk does. No assertion changed.
+**Tests of holds and gaps** need sources that have lost their cuts. 21 of them failed once validators kept them, and others would have passed without testing anything. Their validators now run with `Retention.withoutCuts()`, which behaves as a nearly short disk does. No assertion changed, but a model that reviewed it found the coverage narrower: only two stories of gaps and short disks use the default.
