@@ -11,6 +11,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Some sources that lose a payment or a timer still prove](losses-that-the-checks-still-miss.md) | none | none |
 | [A replaced key still signs for other accounts that list it](revoked-key-owns-elsewhere.md) | none | none |
 | [When a third fail at full load, one slow survivor can stop receipts for 20 s](needed-survivor-is-silent.md) | none | none |
+| [A leader can censor and not be deposed, by raising doubt about the last cut](censor-excused-by-doubt.md) | none | none |
+| [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | none |
+| [While liars keep the queue long, a large honest block may never fit a cut](large-blocks-starve-behind-a-queue.md) | none | none |
 | [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | none |
 | [The audit may take a kept label's deposit for a loss](audit-and-paid-labels.md) | none | none |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |

@@ -16,3 +16,5 @@ The refusal is `no-room`, with a text that says what to write, because clients o
 **What failed.** The first version counted only loops. Six `secp256k1Verify` checks in a row also outlast a slice.
 
 **Left.** The estimate does not see work in another contract on the way, or on large values that the call builds or is sent.
+
+[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.

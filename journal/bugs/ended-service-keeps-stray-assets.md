@@ -16,3 +16,5 @@ An account that cannot close stays: the heir or the service is frozen, or its de
 **Other options.** Keeping the service until its accounts are empty would let anyone hold its deposit, with a frozen asset of their own. Paying at the thaw needs an index from heirs to estates, which no one has paid for.
 
 **What remains.** A payment after the service has gone still needs the id and the height, since an address that keeps nothing cannot name its heir.
+
+[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.

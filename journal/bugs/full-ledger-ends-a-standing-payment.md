@@ -16,3 +16,5 @@
 **Cost.** While the ledger stays full, that service's later timers, upgrade and end are late too.
 
 **Changed test.** `aTimerThatAStackPaysForAddsNoRowsPastTheCapacity` ran until no timer was left. Its timer now waits, so it runs 100 cuts, and also checks that the ledger did fill.
+
+[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.
