@@ -12,7 +12,6 @@
 | A timer with `else abort`, due after an end that `on start` fixed | It neither aborts nor fires, and a worker gets nothing |
 | A split of a negative `Int` argument that was tested against the count | It takes nothing, and goes on |
 | A standing payment whose timers are set from `now()`, while a stranger fills the ledger past the service's end | The landlord got 1,000 of 5,000. With fixed due times, all is paid |
-| A long, timely plain call that reaches an escrow through a forwarding contract | The deadline wins, and the carrier gets 0 of 5,000. A direct one is refused |
 | 700 tokens that another service holds for one that then ends | They return after the end, and miss the heir. `estate(address, heir)` aborts |
 
 Of 900 calls in a burst, with windows of 4 s, 252 were refused as `expired`. The tester did not establish whether they had become final in time.

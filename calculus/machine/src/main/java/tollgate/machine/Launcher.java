@@ -51,7 +51,10 @@ final class Launcher {
             deployment.signers(),
             deployment.company(),
             instance.labels(),
-            deposit.growth());
+            deposit.growth(),
+            cut.has(Ways.ARE_KNOWN) && !instance.labels().isEmpty()
+                ? Ways.onwardOf(code.profile().detour(), deployment.imports())
+                : null);
     run.addNames(instance.labels().size());
     if (cut.has(IGNORES_SOURCE) && !deployment.hasBoundPurse() && code.flow().restsOnSource()) {
       run.bar();

@@ -105,7 +105,7 @@ public record Need(
   }
 
   /** About the most work that its own code may do before it sends to an import. */
-  public long detourTicks() {
+  long detourTicks() {
     long loopSteps =
         switch (profile.detour().loop()) {
           case NONE -> 0;

@@ -43,7 +43,7 @@ public final class Publication {
   }
 
   /** Whether it can matter when a call arrives. An upgrade may bring a deadline at any time. */
-  public boolean mayHaveDeadlines() {
+  boolean mayHaveDeadlines() {
     return type().isUpgradable() || name.owner().code().profile().hasDeadlines();
   }
 

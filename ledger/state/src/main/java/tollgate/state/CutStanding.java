@@ -14,6 +14,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
 import tollgate.machine.Publication;
+import tollgate.machine.Ways;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Reserves;
 import tollgate.merge.LedgerView;
@@ -120,7 +121,7 @@ final class CutStanding implements LedgerView<Candidate> {
       return typed;
     }
     Refusal late =
-        books.has(LateCalls.ARE_REFUSED) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;
+        books.has(Ways.ARE_KNOWN) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;
     if (late != null) {
       return refuse(late);
     }

@@ -23,6 +23,16 @@ class LateCallsTest {
   private static final String LOOP =
       "new go in { contract go(@i: Nat) = { if (i > 0) { go!(i - 1) } else { %s } } | %s }";
 
+  private static final String RELAY =
+      "import confirm\nnew pass in { publish pass | contract pass(@key: Int) = { confirm!(key) } }";
+
+  private static final String SLOW_RELAY =
+      "import confirm\nnew pass in { publish pass | "
+          + LOOP.formatted("confirm!(1)", "contract pass(@n: Nat) = { go!(n) }")
+          + " }";
+
+  private static final Budget TIGHT = new Budget(1_000, 16_000, 0, 1_000, 1_000, 100_000);
+
   private static final String IN_TIME = "EXECUTED [true]";
   private static final String REFUSED = "no-room [false]";
 
@@ -74,12 +84,67 @@ class LateCallsTest {
     assertThat(race(patient, LOOP.formatted("confirm!(1)", "go!(10000)"))).isEqualTo(IN_TIME);
   }
 
-  /** Slices are of the usual size, but a cut has time for little more than one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void soIsALoopThatGoesThroughOtherContracts(int relays) {
+    List<String> outcomes =
+        IntStream.of(1, 300, 390, 1_000, 30_000)
+            .mapToObj(
+                n -> race(UNTIL, relays, RELAY, LOOP.formatted("confirm!(1)", "go!(" + n + ")")))
+            .toList();
+
+    assertThat(outcomes).containsOnly(IN_TIME, REFUSED);
+  }
+
+  @Test
+  void andALoopInTheContractThatPassesTheCallOn() {
+    List<String> outcomes =
+        IntStream.of(1, 300, 1_000, 30_000)
+            .mapToObj(n -> race(UNTIL, 1, SLOW_RELAY, "confirm!(" + n + ")"))
+            .toList();
+
+    assertThat(outcomes).containsOnly(IN_TIME, REFUSED);
+  }
+
+  @Test
+  void aContractThatWouldMakeEveryCallLateDoesNotStart() {
+    Exchange exchange = new Exchange(TIGHT);
+    CheckedCut.Entry escrow = exchange.deploy(0, escrowWith(UNTIL));
+    exchange.cut(escrow);
+    CheckedCut.Entry relay =
+        exchange.callOf(3, SLOW_RELAY.replace("go!(n)", "go!(5000)"), escrow, "confirm");
+    exchange.cut(relay);
+
+    assertThat(exchange.fate(relay)).isEqualTo("no-room");
+  }
+
+  @Test
+  void aLoopMayGoThroughOthersToAContractWithNoDeadline() {
+    String patient = "for (<- delivered) { out!(true) }";
+
+    assertThat(race(patient, 2, RELAY, LOOP.formatted("confirm!(1)", "go!(10000)")))
+        .isEqualTo(IN_TIME);
+  }
+
   private static String race(String deadline, String body) {
-    Exchange exchange = new Exchange(new Budget(1_000, 16_000, 0, 1_000, 1_000, 100_000));
+    return race(deadline, 0, RELAY, body);
+  }
+
+  /** Slices are of the usual size, but a cut has time for little more than one. */
+  private static String race(String deadline, int relays, String relay, String body) {
+    Exchange exchange = new Exchange(TIGHT);
     CheckedCut.Entry escrow = exchange.deploy(0, escrowWith(deadline));
     exchange.cut(escrow);
-    CheckedCut.Entry call = exchange.callOf(1, "import confirm\n" + body, escrow, "confirm");
+    CheckedCut.Entry callee = escrow;
+    String label = "confirm";
+    for (int i = 0; i < relays; i++) {
+      String source = relay.replace("confirm", label).replace("pass", "pass" + i);
+      callee = exchange.callOf(3, source, callee, label);
+      label = "pass" + i;
+      exchange.cut(callee);
+    }
+    String caller = ("import confirm\n" + body).replace("confirm", label);
+    CheckedCut.Entry call = exchange.callOf(1, caller, callee, label);
     exchange.cut(call);
     exchange.nowMs += 5_000;
     exchange.cut(exchange.callOf(2, "import confirm\nconfirm!(0)", escrow, "confirm"));

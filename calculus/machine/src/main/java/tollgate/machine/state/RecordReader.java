@@ -23,6 +23,7 @@ import tollgate.machine.value.CodeSource;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Kind;
 import tollgate.machine.value.Name;
+import tollgate.machine.value.Onward;
 import tollgate.machine.value.Quoted;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Shared;
@@ -165,7 +166,9 @@ final class RecordReader {
     List<Hash> signers = in.list(in.remaining(), _ -> hash());
     List<String> labels = in.list(in.remaining(), _ -> in.text(Limits.LABEL_BYTES_MAX));
     Growth growth = isOfRules3() ? code.code().profile().growth() : Growth.read(in);
-    return new Author(serial, id, code, signers, optional(), labels, growth);
+    Hash company = optional();
+    Onward onward = in.remaining() == 0 ? null : Onward.read(in);
+    return new Author(serial, id, code, signers, company, labels, growth, onward);
   }
 
   Term term(RecordType type) {

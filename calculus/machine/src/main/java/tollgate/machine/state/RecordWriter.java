@@ -134,6 +134,9 @@ final class RecordWriter {
         out.list(author.labels(), (label, _) -> out.text(label));
         author.growth().write(out);
         optional(author.company());
+        if (author.onward() != null) {
+          author.onward().write(out);
+        }
         yield record(RecordType.AUTHOR);
       }
       default -> {

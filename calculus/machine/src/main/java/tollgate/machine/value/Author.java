@@ -14,6 +14,7 @@ public final class Author extends Shared {
   private final @Nullable Hash company;
   private final List<String> labels;
   private final Growth growth;
+  private final @Nullable Onward onward;
   private @Nullable List<Hash> topics;
 
   /**
@@ -24,6 +25,7 @@ public final class Author extends Shared {
    * @param company the joint purse that it speaks for, if any
    * @param labels what it publishes
    * @param growth that of its code with its arguments and imports
+   * @param onward null if it passes no call on, or began before rules 8
    */
   public Author(
       long serial,
@@ -32,7 +34,9 @@ public final class Author extends Shared {
       List<Hash> signers,
       @Nullable Hash company,
       List<String> labels,
-      Growth growth) {
+      Growth growth,
+      @Nullable Onward onward) {
+    this.onward = onward;
     this.growth = growth;
     this.serial = serial;
     this.id = id;
@@ -44,11 +48,15 @@ public final class Author extends Shared {
 
   /** One of rules 3, which knew no growth. */
   public Author(long serial, Hash id, Code code, List<Hash> signers, List<String> labels) {
-    this(serial, id, code, signers, null, labels, Growth.NONE);
+    this(serial, id, code, signers, null, labels, Growth.NONE, null);
   }
 
   public Growth growth() {
     return growth;
+  }
+
+  public @Nullable Onward onward() {
+    return onward;
   }
 
   public long serial() {

@@ -6,10 +6,11 @@ import tollgate.kernel.Op;
  * What a program's own code may do before it sends to an import. That is only its root, unless it
  * passes an import on.
  *
+ * @param passesAnImportOn whether any code but its root may send to an import
  * @param checkTicks the signatures that this code checks, each place counted once
  * @param largeUses how many places in it use a value of no fixed size
  */
-public record Detour(Loop loop, long checkTicks, long largeUses) {
+public record Detour(boolean passesAnImportOn, Loop loop, long checkTicks, long largeUses) {
   /** What bounds the steps of its loops. */
   public enum Loop {
     /** It has none. */
@@ -23,6 +24,7 @@ public record Detour(Loop loop, long checkTicks, long largeUses) {
   /** A loop's step, with the sends and tasks between steps. */
   private static final int STEP_TICKS = 64;
 
+  private static final int STEPS_MAX = 1 << 20;
   private static final int TURN_STEPS_MIN = 2;
 
   /** The work of an operation that checks a signature. It is 0 for any other. */
@@ -30,10 +32,15 @@ public record Detour(Loop loop, long checkTicks, long largeUses) {
     return op == Op.VERIFY_SECP256K1 ? 24_000 : op == Op.VERIFY_ED25519 ? 6_000 : 0;
   }
 
+  /** The work of so many steps that check no signature and use no large value. */
+  public static long ticksOf(long steps) {
+    return Math.min(steps, STEPS_MAX) * STEP_TICKS;
+  }
+
   /** About the most work that it is, with so many steps in loops and arguments of such a size. */
   public long ticks(long loopSteps, long valueBytes) {
-    long steps = Math.min(loopSteps, 1 << 20);
+    long steps = Math.min(loopSteps, STEPS_MAX);
     long turns = Math.max(1, steps / TURN_STEPS_MIN);
-    return steps * STEP_TICKS + turns * (checkTicks + largeUses * valueBytes);
+    return ticksOf(steps) + turns * (checkTicks + largeUses * valueBytes);
   }
 }

@@ -129,10 +129,10 @@ final class Profiler {
 
   private Detour detour() {
     if (!passesAnImportOn) {
-      return new Detour(Detour.Loop.NONE, rootCheckTicks, rootLargeUses);
+      return new Detour(false, Detour.Loop.NONE, rootCheckTicks, rootLargeUses);
     }
     Detour.Loop loop = funds ? Detour.Loop.FUNDED : Detour.Loop.PROVED;
-    return new Detour(mayLoop ? loop : Detour.Loop.NONE, checkTicks, largeUses);
+    return new Detour(true, mayLoop ? loop : Detour.Loop.NONE, checkTicks, largeUses);
   }
 
   private void noteWork(long ticks, int uses) {
