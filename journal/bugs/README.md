@@ -11,9 +11,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Some sources that lose a payment or a timer still prove](losses-that-the-checks-still-miss.md) | none | none |
 | [A replaced key still signs for other accounts that list it](revoked-key-owns-elsewhere.md) | none | none |
 | [When a third fail at full load, one slow survivor can stop receipts for 20 s](needed-survivor-is-silent.md) | none | none |
-| [A leader can censor and not be deposed, by raising doubt about the last cut](censor-excused-by-doubt.md) | none | none |
 | [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | none |
-| [While liars keep the queue long, a large honest block may never fit a cut](large-blocks-starve-behind-a-queue.md) | none | none |
 | [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | none |
 | [The audit may take a kept label's deposit for a loss](audit-and-paid-labels.md) | none | none |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
@@ -67,6 +65,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A leader can censor and not be deposed, by raising doubt about the last cut](censor-excused-by-doubt.md) | none | [`UnrunTest.doubtAboutTheLastCutExcusesNoCensor`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java), [`FalseChangesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FalseChangesTest.java) |
 | [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
 | [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) |
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
@@ -216,6 +215,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`deploy` refused a total that fell by exactly what was paid out](exact-payout-refused.md) | none | [`LocksTest.anAmountThatIsWrittenTwiceIsStillWhatWasPaidOut`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [A stranger ended a standing payment by filling the ledger](full-ledger-ends-a-standing-payment.md) | `full-ledger-ends-a-standing-payment` | [`FullLedgerTimersTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTimersTest.java) |
+| [While liars keep the queue long, a large honest block may never fit a cut](large-blocks-starve-behind-a-queue.md) | none | [`UnrunTest.aLaneThatOwesNothingGetsALargeBlockInWhileOthersKeepThePoolFull`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
 | [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [The audit takes a queued receipt for a run](audit-takes-queued-for-run.md) | none | [`ServicesAuditTest.aReceiptThatOnlySaysQueuedIsNoPartOfTheRun`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
 | [Final deployments are deleted after two minutes, with room to spare](final-deployments-are-deleted.md) | none | [`LastCopyTest.aLateArchiveGetsEveryCutWhoseReceiptsAreKept`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |

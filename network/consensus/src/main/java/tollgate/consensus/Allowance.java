@@ -12,6 +12,12 @@ import java.util.Map;
  * leave every other lane its share. A cut with no blocks always fits, and each cut runs some of the
  * queue, so this never stops the network.
  *
+ * <p><b>No block starves.</b> In a large committee a share is less than one block may be. So for
+ * each cut a leader {@linkplain #favour favours} the block that has waited longest, of those whose
+ * lanes owe nothing: for that one its pool is half as large again. Beyond its pool all others add
+ * only their shares, so the queue runs down until the favoured block fits, and later blocks cannot
+ * overtake it. That is still within a voter's pool, so the bound is untouched.
+ *
  * <p><b>The bound.</b> A voter counts its own ledger's queue, and all blocks above the higher of
  * the heights that it has run and knows to be certified. That spares a slow voter from holding
  * anyone up, but it then misses what was queued in between. Take a notarized cut with blocks, and
@@ -31,6 +37,7 @@ final class Allowance {
   private final long ceilingBytes;
   private final Map<Integer, Long> owedByLane;
   private long owedBytes;
+  private int favouredLane = -1;
 
   private Allowance(long poolBytes, long ceilingBytes, int lanes, Map<Integer, Long> queued) {
     this.poolBytes = poolBytes;
@@ -58,6 +65,15 @@ final class Allowance {
     return new Allowance(0, 0, 1, Map.of());
   }
 
+  boolean owesNothing(int lane) {
+    return owedByLane.getOrDefault(lane, 0L) == 0;
+  }
+
+  /** Only for a leader's allowance, and only for the lane's first block. */
+  void favour(int lane) {
+    favouredLane = lane;
+  }
+
   void count(int lane, long bytes) {
     owedByLane.merge(lane, bytes, Long::sum);
     owedBytes += bytes;
@@ -66,7 +82,8 @@ final class Allowance {
   /** Counts so many more bytes if they fit, and says whether they did. */
   boolean take(int lane, long bytes) {
     boolean isInShare = owedByLane.getOrDefault(lane, 0L) + bytes <= shareBytes;
-    boolean fits = owedBytes + bytes <= (isInShare ? ceilingBytes : poolBytes);
+    long roomBytes = lane == favouredLane && owesNothing(lane) ? 3 * poolBytes / 2 : poolBytes;
+    boolean fits = owedBytes + bytes <= (isInShare ? ceilingBytes : roomBytes);
     if (fits) {
       count(lane, bytes);
     }

@@ -74,6 +74,20 @@ public interface Application {
     return false;
   }
 
+  /** What a leader knows of a block. */
+  enum Prospect {
+    SOUND,
+    /** It may end the epoch, and its lane waits until we know. */
+    UNCHECKED,
+    /** It would seem to voters to end the epoch, and would not. We pass it over. */
+    MISLEADING
+  }
+
+  /** Asked before we propose a block. It begins the check that the answer needs. */
+  default Prospect prospectOf(Block block) {
+    return Prospect.SOUND;
+  }
+
   /**
    * How long cuts have lately taken from their proposal to finality, and what a slowed pace adds.
    * No queue is in that.

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import tollgate.consensus.Application.Prospect;
+import tollgate.consensus.BlockStore.Held;
 import tollgate.consensus.Message.WantBlocks;
 
 /**
@@ -40,7 +42,7 @@ final class Picker {
   private static final int ASKERS_PART = 10;
 
   /** A lane's next block, and how much will have been ordered when its share has paid for that. */
-  private record Turn(long dueBytes, Block block, Iterator<Block> rest) {}
+  private record Turn(long dueBytes, Block block, Iterator<Held> rest) {}
 
   private final Context context;
   private final Application application;
@@ -80,18 +82,25 @@ final class Picker {
         context.terms().termOf(view) - context.terms().termOf(order.chain().tip().cut().view());
     long roomBytes = failedTerms > FAILED_TERMS_MAX ? 0 : fullBytes();
     Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::dueBytes));
+    Allowance allowance = unrun.toPropose(openPath);
+    long eldestMicros = Long.MAX_VALUE;
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
       int lane = (int) ((view + i) % lanes);
-      List<Block> ready = readyIn(lane, sequences.of(lane));
-      if (ready.isEmpty() || application.isHeldBack(lane)) {
+      List<Held> ready =
+          application.isHeldBack(lane) ? List.of() : readyIn(lane, sequences.of(lane));
+      if (ready.isEmpty()) {
         servedUntilBytes[lane] = orderedBytes;
       } else {
         servedUntilBytes[lane] = Math.min(servedUntilBytes[lane], orderedBytes);
         turns.add(nextTurn(ready.iterator()));
+        if (allowance.owesNothing(lane) && ready.getFirst().arrivedMicros() < eldestMicros) {
+          eldestMicros = ready.getFirst().arrivedMicros();
+          allowance.favour(lane);
+        }
       }
     }
-    return fill(roomBytes, turns, unrun.toPropose(openPath));
+    return fill(roomBytes, turns, allowance);
   }
 
   private List<Block> fill(long roomBytes, Queue<Turn> turns, Allowance allowance) {
@@ -124,8 +133,8 @@ final class Picker {
     return picked;
   }
 
-  private Turn nextTurn(Iterator<Block> lane) {
-    Block block = lane.next();
+  private Turn nextTurn(Iterator<Held> lane) {
+    Block block = lane.next().block();
     long costBytes = (long) context.committee().size() * block.sizeBytes();
     return new Turn(servedUntilBytes[block.lane()] + costBytes, block, lane);
   }
@@ -168,16 +177,21 @@ final class Picker {
         .toList();
   }
 
-  private List<Block> readyIn(int lane, long lastSequence) {
-    List<Block> ready = new ArrayList<>(0);
+  private List<Held> readyIn(int lane, long lastSequence) {
+    List<Held> ready = new ArrayList<>(0);
     long previous = lastSequence;
-    for (BlockStore.Held held : order.blocks().after(lane, lastSequence)) {
+    for (Held held : order.blocks().after(lane, lastSequence)) {
       long sequence = held.block().id().sequence();
       if (sequence - 1 != previous
           && context.microsSince(held.arrivedMicros()) < context.pace().stretch(GAP_MICROS)) {
         break;
       }
-      ready.add(held.block());
+      Prospect prospect = application.prospectOf(held.block());
+      if (prospect == Prospect.UNCHECKED) {
+        break;
+      } else if (prospect == Prospect.SOUND) {
+        ready.add(held);
+      }
       previous = sequence;
     }
     return ready;

@@ -1,10 +1,10 @@
 package tollgate.consensus;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The cuts that are ordered and have yet to run. They decide which blocks may follow, so that every
@@ -19,6 +19,14 @@ import java.util.Map;
  * <p>Both rules only put votes off, so agreement is as safe as without them. Neither applies to an
  * empty cut, which an honest leader proposes in their place. So a doubtful ancestor becomes final
  * and is run, and the doubt ends.
+ *
+ * <p><b>Doubt excuses no leader.</b> An honest one proposes a block that may end the epoch only
+ * once it has found that it will: see {@link Application#prospectOf}. So false changes empty only a
+ * liar's cuts, and the first of its successor. If a true one costs a term, the epoch ends anyway.
+ *
+ * <p><b>Beside release 0.7.0,</b> whose voters have neither rule, "an honest voter" must be one
+ * that has them. Every quorum holds one once more than a third are both honest and upgraded. Until
+ * then a handover can strand final blocks, as it could in that release.
  */
 final class Unrun {
   private final Context context;
@@ -61,7 +69,8 @@ final class Unrun {
 
   /** Whether an honest leader may have to leave our next block out. */
   boolean mayHoldBack(long blockBytes) {
-    return !after(List.of(), Allowance::ofLane).take(context.self(), blockBytes);
+    return application.hasEpochEnded()
+        || !owing(List.of(), Allowance::ofLane).take(context.self(), blockBytes);
   }
 
   private interface Rule {
@@ -69,32 +78,36 @@ final class Unrun {
   }
 
   private Allowance after(List<Cut> openPath, Rule rule) {
-    if (application.hasEpochEnded()) {
-      return Allowance.none();
-    }
+    return mayFollowLast(openPath) ? Allowance.none() : owing(openPath, rule);
+  }
+
+  private boolean mayFollowLast(List<Cut> openPath) {
     long certified = order.certificates().certifiedHeight();
-    List<Cut> ahead = new ArrayList<>(order.chain().decidedFrom(certified));
-    ahead.addAll(openPath);
-    for (Cut cut : ahead) {
-      if (cut.height() >= certified
-          && order.blocks().getAll(cut.blocks()).map(this::mayBeLast).orElse(true)) {
-        return Allowance.none();
-      }
-    }
-    for (FinalCut each : delivered) {
-      if (each.cut().height() > application.executedHeight() && each.cut().height() >= certified) {
-        if (mayBeLast(each.blocks())) {
-          return Allowance.none();
-        }
-        ahead.add(each.cut());
-      }
-    }
+    return application.hasEpochEnded()
+        || undelivered(openPath)
+            .filter(cut -> cut.height() >= certified)
+            .anyMatch(cut -> order.blocks().getAll(cut.blocks()).map(this::mayBeLast).orElse(true))
+        || waitingToRun().anyMatch(it -> it.cut().height() >= certified && mayBeLast(it.blocks()));
+  }
+
+  private Allowance owing(List<Cut> openPath, Rule rule) {
+    long certified = order.certificates().certifiedHeight();
     Allowance left =
         rule.of(application.capacity(), context.committee().size(), application.queuedBytes());
-    ahead.stream()
+    Stream.concat(undelivered(openPath), waitingToRun().map(FinalCut::cut))
         .filter(cut -> cut.height() > certified)
         .forEach(cut -> cut.blocks().forEach(id -> left.count(id.lane(), id.sizeBytes())));
     return left;
+  }
+
+  private Stream<Cut> undelivered(List<Cut> openPath) {
+    long certified = order.certificates().certifiedHeight();
+    return Stream.concat(order.chain().decidedFrom(certified).stream(), openPath.stream());
+  }
+
+  private Stream<FinalCut> waitingToRun() {
+    long executed = application.executedHeight();
+    return delivered.stream().filter(it -> it.cut().height() > executed);
   }
 
   private boolean mayBeLast(List<Block> blocks) {

@@ -260,6 +260,9 @@ final class Cluster {
     double seemingBusyShare;
     boolean hasEnded;
 
+    /** Every block seems to it a change of committee, until it has run. */
+    boolean isInDoubt;
+
     /** A liar, who proposes and votes as if all had run and the epoch went on. */
     boolean isReckless;
 
@@ -398,7 +401,7 @@ final class Cluster {
 
     @Override
     public boolean mayEndEpoch(Block block) {
-      return !isReckless && endsEpoch.test(block);
+      return isInDoubt || (!isReckless && endsEpoch.test(block));
     }
 
     @Override

@@ -3,6 +3,8 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +34,57 @@ final class UnrunTest {
   void underLoadNoBlockIsFinalAfterAnEpochsLastCut(boolean doesLeaderLie) {
     cluster.awaitReady();
     cluster.leader().isReckless = doesLeaderLie;
+    cluster.endsEpoch = block -> block.lane() == 0 && block.id().sequence() == 50;
+
+    cluster.load(1_000, 4);
+
+    assertThat(cluster.members).allMatch(it -> it.hasEnded);
+  }
+
+  @Test
+  void doubtAboutTheLastCutExcusesNoCensor() {
+    cluster.awaitReady();
+    int censor = cluster.leader().index;
+    int victim = (censor + 3) % 7;
+    cluster.get(victim).isInDoubt = true;
+    cluster.loss =
+        (_, to, message) ->
+            to == censor
+                && message instanceof Message.Blocks it
+                && it.blocks().stream().anyMatch(block -> block.lane() == victim);
+
+    cluster.signingDelayMicros = 100_000;
+    for (int i = 0; i < 120; i++) {
+      cluster.get(victim).executableHeight = cluster.height() - 1;
+      cluster.load(200, 0.05);
+    }
+
+    assertThat(cluster.leader().index).isNotEqualTo(censor);
+    assertThat(cluster.waits).anyMatch(it -> it.member() == victim);
+  }
+
+  @Test
+  void aLaneThatOwesNothingGetsALargeBlockInWhileOthersKeepThePoolFull() {
+    Cluster wide = new Cluster(1, 24, Tuning.STANDARD);
+    wide.awaitReady();
+    int leader = wide.leader().index;
+    Cluster.Member large = wide.get((leader + 3) % 24);
+    wide.queuedBytes = Map.of((leader + 1) % 24, Allowance.POOL_BYTES / 2);
+    wide.isDoor = it -> it != large;
+
+    large.submit(600 << 10);
+    wide.load(100, 3);
+
+    assertThat(wide.waits).anyMatch(it -> it.member() == large.index);
+    assertThat(wide.leader().index).isEqualTo(leader);
+  }
+
+  /** Those of 0.7.0 act as the reckless do. Three of seven are in every quorum. */
+  @Test
+  void overAThirdWhoKeepTheRulesAreEnough() {
+    cluster.awaitReady();
+    int leader = cluster.leader().index;
+    IntStream.range(0, 4).forEach(i -> cluster.get((leader + i) % 7).isReckless = true);
     cluster.endsEpoch = block -> block.lane() == 0 && block.id().sequence() == 50;
 
     cluster.load(1_000, 4);

@@ -805,6 +805,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public Prospect prospectOf(Block block) {
+      return checks.prospectOf(block, executor.executedRules());
+    }
+
+    @Override
     public boolean hasEpochEnded() {
       return executor.hasEnded() || epoch.succession.handover().isPresent();
     }

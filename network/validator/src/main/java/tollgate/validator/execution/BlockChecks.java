@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
+import tollgate.consensus.Application.Prospect;
 import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signatures;
@@ -123,6 +124,21 @@ public final class BlockChecks {
     }
     Check check = notYetFinal.get(block);
     return check == null || check.result == null || check.result.change() != null;
+  }
+
+  /** A change of committee is sound only if it is true, and counts under these rules. */
+  public Prospect prospectOf(Block block, int rules) {
+    if (!ApprovedChange.isPayload(block.payload())) {
+      return Prospect.SOUND;
+    }
+    Check check = notYetFinal.get(block);
+    if (check == null) {
+      onBlock(block);
+    }
+    if (check == null || check.result == null) {
+      return Prospect.UNCHECKED;
+    }
+    return check.result.nextUnder(rules).isPresent() ? Prospect.SOUND : Prospect.MISLEADING;
   }
 
   public void onDropped(Block block) {
