@@ -13,7 +13,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [When a third fail at full load, one slow survivor can stop receipts for 20 s](needed-survivor-is-silent.md) | none | none |
 | [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | none |
 | [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | none |
-| [The audit may take a kept label's deposit for a loss](audit-and-paid-labels.md) | none | none |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
@@ -70,6 +69,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) |
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
 | [Sound programs that 0.4.0 proved were refused with advice that did not fit them](advice-for-sound-programs.md) | `break-prover3/sound-programs-refused` | [`AdviceTest.aFeeHelperRehomesWhatItAnswersWith`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.anUpgradeRehomesAPartysTopUp`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.aParameterLimitsAListBesideALiteral`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.twoDebitsStandInOneBlock`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
+| [The audit took a kept label's deposit for a loss](audit-and-paid-labels.md) | none | [`PaidLabelsTest`](../../tools/load/src/test/java/tollgate/load/audit/PaidLabelsTest.java) |
 | [Two pieces of the compiler's advice would pay the wrong party](advice-pays-the-wrong-party.md) | none | [`sources.txt`](../../calculus/service-compiler/src/test/resources/sources.txt) |
 | [The alert that no vote is to spare began again when the leader changed](alert-forgets-at-each-term.md) | `promises/alert-gap` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
 | [A stranger voided an escrow through an honest third program](answers-that-strangers-chose.md) | `checker/relayed-answer`, `money/splintered-bid-voids-close` | [`ThirdPartiesTest.noAnswerVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noEntryOfTheRegistryVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noPaymentWithManyHomesVoidsTheCloseThatPassesItOn`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |

@@ -73,6 +73,11 @@ public record Tariff(long tokensPerUnit, long capacityBytes, int cutCores) {
     return capacityBytes / 16 * 15;
   }
 
+  /** So many labels of ended code are kept with no deposit. Each further one keeps a unit. */
+  public long freeLabelsMax() {
+    return units(capacityBytes) / 64;
+  }
+
   /** What the ledger takes at once with no deposit behind it. More it takes only slowly. */
   public long unpaidBytesMax() {
     return capacityBytes / 8;

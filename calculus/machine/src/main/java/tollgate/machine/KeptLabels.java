@@ -1,7 +1,6 @@
 package tollgate.machine;
 
 import tollgate.codec.Hash;
-import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.Run;
@@ -16,9 +15,6 @@ import tollgate.machine.state.Term.Placeholder.Subject;
  */
 final class KeptLabels {
   private static final Gate OUTLAST_RETIREMENT = Gate.since(8);
-
-  /** Labels are kept with no deposit while they take less than this part of the capacity. */
-  private static final int FREE_SHARE = 64;
 
   private KeptLabels() {}
 
@@ -35,7 +31,7 @@ final class KeptLabels {
       return;
     }
     Subject label = subjectOf(published.name().owner().deployer(), published.label());
-    if (state.directory().countFreeLabel(Tariff.units(cut.tariff().capacityBytes()) / FREE_SHARE)) {
+    if (state.directory().countFreeLabel(cut.tariff().freeLabelsMax())) {
       state.remove(published);
       state.add(new Placeholder(state.takeSerial(), label, 0));
     } else {

@@ -5,7 +5,6 @@ import java.util.Optional;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.kernel.Tariff;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.Progress;
@@ -23,9 +22,6 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
   static final Gate OUTLASTS_AN_EARLY_END = Gate.since(7);
   private static final Gate IS_FOR_GOOD = Gate.since(8);
 
-  /** Labels are kept with no deposit while they take less than this part of the capacity. */
-  private static final int FREE_SHARE = 64;
-
   private static final Hash FREE_COUNT = Family.KEPT_LABEL.key();
 
   static boolean isKept(ServiceCut cut, Charter leaving) {
@@ -35,7 +31,7 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
 
   /** Keeps the label of a service that is leaving, and returns the units that its payer puts up. */
   static long keep(Services services, Charter charter) {
-    long freeMax = Tariff.units(services.tariff.capacityBytes()) / FREE_SHARE;
+    long freeMax = services.tariff.freeLabelsMax();
     boolean isFree = services.records.add(FREE_COUNT, 1) <= freeMax;
     if (!isFree) {
       services.records.add(FREE_COUNT, -1);

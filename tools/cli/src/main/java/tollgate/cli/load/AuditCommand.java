@@ -13,6 +13,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
+import tollgate.kernel.Tariff;
 import tollgate.load.audit.ApiWitness;
 import tollgate.load.audit.Audit;
 import tollgate.load.audit.AuditResult;
@@ -54,7 +55,10 @@ final class AuditCommand implements Action {
     AuditResult result;
     try (Client client = Client.open(latest.orElse(network))) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
-      result = new Audit(run, ApiWitness.allOf(client), patience, console::progress).run();
+      result =
+          new Audit(run, ApiWitness.allOf(client), patience, console::progress)
+              .under(network.tariff().orElse(Tariff.DEVELOPMENT))
+              .run();
     }
     if (latest.isEmpty()) {
       result = result.leavingOut("who is in the committee, since no validator shows its handovers");

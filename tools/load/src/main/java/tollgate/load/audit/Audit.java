@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
 import tollgate.protocol.Checkpoint;
@@ -31,6 +32,7 @@ public final class Audit {
   private final Balances balances = new Balances(findings);
   private final Hindsight hindsight = new Hindsight(findings);
   private Subject subject;
+  private Tariff tariff = Tariff.DEVELOPMENT;
 
   private interface Question<T> {
     T putTo(int validator) throws IOException;
@@ -48,6 +50,12 @@ public final class Audit {
     this.witnesses = witnesses;
     this.patience = patience;
     this.progress = progress;
+  }
+
+  /** For a network with another tariff than the development one. */
+  public Audit under(Tariff other) {
+    tariff = other;
+    return this;
   }
 
   /** Throws if no validator can supply the history, since nothing can be said without it. */
@@ -162,7 +170,7 @@ public final class Audit {
 
   private void replay(Checkpoint base, Checkpoint top, List<Integer> sources) throws IOException {
     LateDeposits late = new LateDeposits();
-    EscrowCheck escrows = new EscrowCheck(subject, late, findings);
+    EscrowCheck escrows = new EscrowCheck(subject, late, new PaidLabels(tariff, base), findings);
     PaymentCheck payments = new PaymentCheck(subject, late, findings);
     Check services = subject.usesServices() ? new ServiceCheck(subject, findings) : _ -> {};
     AssetCheck assets = new AssetCheck(findings);

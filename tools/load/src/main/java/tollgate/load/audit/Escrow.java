@@ -26,6 +26,7 @@ final class Escrow {
   private final Hash opening;
   private final Optional<Hash> opener;
   private final long dueMs;
+  private final int labels;
   private final Net money = new Net();
   private final List<Offer> offers = new ArrayList<>();
   private long closedAtHeight = OPEN;
@@ -44,6 +45,7 @@ final class Escrow {
     this.opening = opening.id();
     this.opener = payerOf(opening);
     this.dueMs = dueMs;
+    this.labels = opening.effects().names().size();
     this.contracts = contracts;
   }
 
@@ -120,6 +122,10 @@ final class Escrow {
 
   boolean closedUnaskedBefore(long timeMs) {
     return closedBefore(timeMs) && !wasAskedToClose;
+  }
+
+  int labels() {
+    return labels;
   }
 
   Net money() {

@@ -23,6 +23,7 @@ final class EscrowCheck implements Check {
 
   private final Subject subject;
   private final LateDeposits late;
+  private final PaidLabels labels;
   private final Findings findings;
   private final Map<Name, Escrow> byName = new HashMap<>();
   private final ByDeployment<Escrow> byDeployment;
@@ -33,7 +34,8 @@ final class EscrowCheck implements Check {
 
   private long timeMs;
 
-  EscrowCheck(Subject subject, LateDeposits late, Findings findings) {
+  EscrowCheck(Subject subject, LateDeposits late, PaidLabels labels, Findings findings) {
+    this.labels = labels;
     this.late = late;
     this.subject = subject;
     this.findings = findings;
@@ -75,10 +77,12 @@ final class EscrowCheck implements Check {
       if (escrow != null) {
         // What a follow-up collects was a stranger's gift, and goes to the heir's fuel purse.
         boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
+        boolean wasClosed = escrow.isClosed();
         escrow.add(
             receipt,
             isFollowUp ? List.of() : subject.money(receipt.movements().debits()),
             subject.money(receipt.movements().credits()));
+        labels.onEnded(escrow.isClosed() && !wasClosed ? escrow.labels() : 0);
       }
     }
   }
@@ -144,10 +148,17 @@ final class EscrowCheck implements Check {
   private void checkAllWentHome(String name, Escrow escrow) {
     if (escrow.held() == 0) {
       findings.checked("depositsReturned", 1);
-    } else {
-      findings.broke(
-          Promise.BALANCES_MATCH,
-          name + " closed and kept " + escrow.held() + " of its deposits and fuel");
+      return;
+    }
+    switch (labels.claim(escrow.held(), escrow.labels())) {
+      case DUE -> findings.checked("labelsPaidFor", 1);
+      case POSSIBLE ->
+          findings.couldNotCheck(
+              "whether the last unit of some deposits is due for a kept label, which depends on how many contracts had ended before the run");
+      case IMPOSSIBLE ->
+          findings.broke(
+              Promise.BALANCES_MATCH,
+              name + " closed and kept " + escrow.held() + " of its deposits and fuel");
     }
   }
 
@@ -157,6 +168,7 @@ final class EscrowCheck implements Check {
     if (escrow != null || receipt.effects().names().isEmpty()) {
       return escrow;
     }
+    int known = byName.size();
     escrow =
         byName.computeIfAbsent(
             receipt.effects().names().getFirst(),
@@ -168,6 +180,7 @@ final class EscrowCheck implements Check {
     for (Name name : receipt.effects().names()) {
       byName.put(name, escrow);
     }
+    labels.onPublished(byName.size() - known);
     byDeployment.put(receipt.id(), escrow);
     return escrow;
   }

@@ -52,7 +52,10 @@ record Rehearsed(
 
   /** Runs plans 20 s apart, from {@link Desk#START_MS}. Its record is that of the last. */
   static Rehearsed of(Plan... plans) {
-    Desk desk = new Desk();
+    return on(new Desk(), plans);
+  }
+
+  static Rehearsed on(Desk desk, Plan... plans) {
     List<Cut> cuts = new ArrayList<>(List.of(new Cut(desk.ledger().checkpoint(), List.of())));
     return Stream.of(plans).map(plan -> run(plan, desk, cuts)).toList().getLast();
   }
