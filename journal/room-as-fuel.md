@@ -28,4 +28,8 @@ The reserved total is one counter, moved wherever a deposit is. Terms from befor
 
 **Costs.** A ledger of 256 KiB now refuses an auction while it keeps under two-thirds of that, because each reserves room for its close. A run that outgrows its deposit in a full ledger waits until room is freed, which may be never. `spareBytes` avoids that.
 
-**Not bounded.** A refused deployment with a long window still keeps its id, since it must never run later. So doors turn such deployments away in the last 32nd of the capacity, which leaves only those in flight, and those of a lying validator. The root of a run that a busy cut could not begin is stored until the next. [Output](bugs/plain-output-costs-no-steps.md) is no part of the capacity.
+**Late roots.** The root of a run that a busy cut could not finish is stored with its arguments. 200 that kept nothing, with 20 KB each, held 1.8 MB in a ledger of 128 KiB. Arguments of over 1 KiB now need room at acceptance, as a deposit does. Smaller ones do not, or a full ledger would take no payment. So a waiting root passes the capacity by about 2 KiB at most, and only while its run is carried.
+
+**Ids.** A refused deployment with a long window still keeps its id, since it must never run later. Dropping it instead would let lack of room undo finality, and holding it in the queue would keep cuts going for up to 30 days. So doors turn such deployments away in the last 32nd of the capacity, which leaves only those in flight, and those of a lying validator. Each takes one unit and its whole deposit, so they pass the capacity by no more than their payers lock up. Ways out still run meanwhile. `FullLedgerTest` holds both bounds.
+
+[Output](bugs/plain-output-costs-no-steps.md) is no part of the capacity.

@@ -9,7 +9,11 @@
 
 **Cause.** Consensus orders blocks before anyone knows what they cost to run. The ledger bounds both a cut's work and its queue.
 
-**Fix.** The ledger [queues what a cut has no time for](../binding-finality.md). The rest of this page is about rules 7.
+**Fix.** The ledger [queues what a cut has no time for](../binding-finality.md).
+
+**A later doubt.** A model tester sent 900 calls with windows of 4 s, and 252 were refused as `expired`. No record of that run says when they became final. Such a burst in `FinalQueueTest` expires only those that became final too late, which is what doors that hold a burst back bring about. But reading every way to `expired` found two where the ledger's own lack of time led there: a delayed call whose imports a cut had no time to load (2 of 8 expired in the test), and a program whose open names it had no time to read. Both are now queued. Only a wait for the payer's own funds, or for an import that has yet to become final, still ends with the window.
+
+The rest of this page is about rules 7.
 
 **Fixed in part.** Every validator runs the cut, and so knows what it dropped. `Orphans` keeps those of other lanes, and sends them to its own door if no lane brings them again. No cut's result changes.
 In the simulator a cut dropped 432 of a block's 1,000 loops, and their validator was killed. They never ran. Now all 1,000 do with no client's help, also with two of seven killed.

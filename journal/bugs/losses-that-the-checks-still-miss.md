@@ -14,8 +14,6 @@
 | A standing payment whose timers are set from `now()`, while a stranger fills the ledger past the service's end | The landlord got 1,000 of 5,000. With fixed due times, all is paid |
 | 700 tokens that another service holds for one that then ends | They return after the end, and miss the heir. `estate(address, heir)` aborts |
 
-Of 900 calls in a burst, with windows of 4 s, 252 were refused as `expired`. The tester did not establish whether they had become final in time.
-
 One sound source is refused: `split(30)` and then `split(70)`, each with `else ()`, after requiring 100.
 
 By reading, `on end` could also see a flag that a timer's `else return` would have skipped.

@@ -36,6 +36,8 @@ public record Need(
     int intentBytes) {
   private static final Gate TAKES_SPARE_BYTES = Gate.since(5);
 
+  private static final int SMALL_ROOT_BYTES_MAX = 1024;
+
   public static Need of(
       Instance instance, Profile profile, Edition edition, Supplier<Bytes> intent) {
     long valueBytes = profile.rootBytes() > 0 ? largestArgumentOf(instance) : 0;
@@ -95,7 +97,20 @@ public record Need(
 
   /** The units to set aside when a plain deployment is accepted. */
   public static long roomOf(Instance instance, Deposit deposit) {
-    return deposit.units() + (instance.labels().isEmpty() ? 0 : Reserves.WAY_OUT_UNITS);
+    return Math.max(deposit.units(), unitsOfLargeRoot(instance))
+        + (instance.labels().isEmpty() ? 0 : Reserves.WAY_OUT_UNITS);
+  }
+
+  /**
+   * A root that its cut cannot finish is stored with its arguments. A small one needs no room, or a
+   * full ledger would take no payment.
+   */
+  private static long unitsOfLargeRoot(Instance instance) {
+    long bytes = 0;
+    for (Data argument : instance.arguments()) {
+      bytes += Weight.of(Value.of(argument));
+    }
+    return bytes <= SMALL_ROOT_BYTES_MAX ? 0 : Tariff.units(bytes + SMALL_ROOT_BYTES_MAX);
   }
 
   private static boolean isCall(Instance instance) {

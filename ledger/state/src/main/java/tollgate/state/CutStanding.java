@@ -104,7 +104,7 @@ final class CutStanding implements LedgerView<Candidate> {
       return refuse(frozen);
     }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
-      return DELAY;
+      return delayFor(Lack.TIME, candidate);
     }
 
     for (int i = 0; i < candidate.imports().size(); i++) {
@@ -118,7 +118,7 @@ final class CutStanding implements LedgerView<Candidate> {
     }
     Ruling typed = openNames.examine(candidate);
     if (typed != ACCEPT) {
-      return typed;
+      return typed == DELAY ? delayFor(Lack.TIME, candidate) : typed;
     }
     Refusal late =
         books.has(Ways.ARE_KNOWN) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;

@@ -52,6 +52,61 @@ class FinalQueueTest {
   }
 
   @Test
+  void ofABurstWithShortWindowsOnlyThoseThatWereFinalTooLateExpire() {
+    ServiceStory.Published book =
+        story.deploy(
+            "book",
+            """
+            ends never {
+              table lines: (Nat, Nat) -> Wide
+              method post() {
+                let some = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]
+                each a in some {
+                  each b in some { lines.put((a, b), (lines.get((a, b)) else 0) + 1) }
+                }
+              }
+            }""");
+    exchange.lifetimeMs = 4_000;
+    List<Entry> calls = many(900, i -> story.block(i % Exchange.USERS, "book.post()", book));
+
+    for (int from = 0; from < 900; from += 300) {
+      exchange.cutOf(List.of(calls.subList(from, from + 300)));
+      exchange.nowMs += 3_000;
+    }
+    exchange.settle();
+
+    assertThat(calls.subList(0, 600)).extracting(exchange::fate).containsOnly("EXECUTED");
+    assertThat(calls.subList(600, 900))
+        .filteredOn(exchange::isAnswered)
+        .extracting(exchange::fate)
+        .containsOnly("expired");
+  }
+
+  @Test
+  void oneWhoseImportsTheLedgerHadNoTimeToLoadDoesNotExpire() {
+    String large =
+        "new it in { publish it | contract it(@s: String) = { if (s == \"%s\") { Nil } } }";
+    List<Entry> publishers =
+        many(Exchange.USERS, i -> exchange.deploy(i, large.formatted(("" + i).repeat(60_000))));
+    Exchange elsewhere = new Exchange(Budget.DEFAULT);
+    publishers.forEach(elsewhere::cut);
+    elsewhere.lifetimeMs = 4_000;
+    List<Entry> calls =
+        publishers.stream()
+            .map(it -> elsewhere.callOf(1, "import it\nit!(\"\")", it, "it"))
+            .toList();
+    exchange.cutOf(List.of(calls));
+    exchange.cutOf(List.of(publishers));
+    exchange.cut();
+    assertThat(calls).anyMatch(it -> !exchange.isAnswered(it));
+
+    exchange.nowMs += 5_000;
+    exchange.settle();
+
+    assertThat(calls).extracting(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
   void copiesOfWhatIsQueuedDoNotRun() {
     List<Entry> entries = crowd();
 

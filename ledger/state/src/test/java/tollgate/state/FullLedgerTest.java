@@ -14,6 +14,7 @@ import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.edition.Edition;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 import tollgate.state.ServiceStory.Published;
 
 /** The capacity holds after every cut, and what is open can still finish. */
@@ -183,6 +184,35 @@ class FullLedgerTest {
 
     assertThat(calls).map(exchange::fate).containsExactly("no-room", "EXECUTED");
     assertThat(exchange.ledger.keptBytes()).isLessThan(4 << 10);
+  }
+
+  @Test
+  void rootsThatKeepNothingNeedRoomForTheirArgumentsWhileTheyWait() {
+    String slow = "param s: String\n" + "if (s ++ s == s) { Nil } | ".repeat(60) + "Nil";
+    fill(story.deployPlain("log", LOG));
+
+    run(many(200, i -> exchange.deploy(i % 8, slow, new Data.Text("x".repeat(20_000)))));
+  }
+
+  @Test
+  void idsThatDoorsHadLetInPassTheCapacityOnlyByWhatTheirPayersPutUp() {
+    Published log = story.deployPlain("log", LOG);
+    fill(log);
+    long before = exchange.ledger.keptBytes();
+    long held = exchange.ledger.checkpoint().supply().held();
+    exchange.lifetimeMs = 3 * Window.BRIEF_MS_MAX;
+    Window window = Window.starting(exchange.nowMs, exchange.lifetimeMs);
+    assertThat(exchange.ledger.hasRoomForId(window)).isFalse();
+
+    exchange.cutOf(List.of(many(100, _ -> exchange.transfer(1, 2, 5 * MONEY))));
+
+    assertThat(exchange.ledger.keptBytes() - before).isEqualTo(100 * Tariff.UNIT_BYTES);
+    assertThat(exchange.ledger.checkpoint().supply().held() - held)
+        .isEqualTo(100 * exchange.ledger.idDeposit(window));
+    exchange.lifetimeMs = Exchange.LIFETIME_MS;
+    exchange.cut(line(1, log, ""));
+    exchange.runOut();
+    assertThat(exchange.ledger.keptBytes()).isLessThan(CAPACITY_BYTES / 4);
   }
 
   private CheckedCut.Entry line(int user, Published log, String text) {
