@@ -108,6 +108,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A service that 0.6.0 built passed, though its source is refused](built-service-is-not-audited.md) | none | [`AuditTest.aBuiltServiceIsRefusedAsItsSourceIs`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
+| [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`OffersTest.aProgramThatPaysMakesNoOfferOutsideTry`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |

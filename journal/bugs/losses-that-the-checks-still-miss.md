@@ -8,7 +8,6 @@
 
 | Source | Seen |
 |---|---|
-| `deposit(draw(payer, 900), shop)` beside a send on a computed name, such as `@("orders/" ++ branch)`, or with `try` round the send alone | It pays 900, and the order bounces on a toll |
 | A timer with `else abort`, due after an end that `on start` fixed | It neither aborts nor fires, and a worker gets nothing |
 | A split of a negative `Int` argument that was tested against the count | It takes nothing, and goes on |
 | A standing payment whose timers are set from `now()`, while a stranger fills the ledger past the service's end | The landlord got 1,000 of 5,000. With fixed due times, all is paid |

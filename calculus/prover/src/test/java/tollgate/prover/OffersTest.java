@@ -48,6 +48,35 @@ class OffersTest {
         .contains("toll-unknown");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PAY | @(\"orders/\" ++ branch)!(1)",
+        "PAY | @branch!(1)",
+        "PAY | @(\"orders\", branch)!(1)",
+        "PAY | for (@(it /\\ String) <- @0) { @it!(1) }",
+        "PAY | try { @branch!(1) } else { Nil }",
+        "PAY | for (till: Name<10> <<- @0) { try { till!(1) } else { Nil } }",
+        "try { PAY | try { @branch!(1) } else { Nil } } else { Nil }",
+        "PAY | try { @branch!(1) | deposit(draw(other, 1), shop) } else { Nil }"
+      })
+  void aPaymentDoesNotOutliveItsOrder(String body) {
+    assertThat(verdict(source(", branch: String " + body), Options.DEFAULT))
+        .isEqualTo("toll-unknown");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try { PAY | @(\"orders/\" ++ branch)!(1) } else { Nil }",
+        "try { PAY | @branch!(1) } else { Nil } | try { @branch!(2) | deposit(draw(other, 1), shop) } else { Nil }",
+        "new own in { PAY | @(*own, branch)!(1) }",
+        "@branch!(1)"
+      })
+  void aComputedNameThatCanLoseNothingProves(String body) {
+    assertThat(verdict(source(", branch: String " + body), Options.DEFAULT)).isEqualTo("proves");
+  }
+
   @Test
   void norOnAUriThatNoLedgerHasPriced() {
     String body =

@@ -1,10 +1,13 @@
 package tollgate.prover.check;
 
+import java.util.List;
 import java.util.Set;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Custody;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.Store;
@@ -14,7 +17,8 @@ import tollgate.prover.flow.Value;
 /**
  * Objects to a send or a run at a price that a stranger sets, outside {@code try}, in a program
  * that pays anywhere else. If the offer is too low, that part is left out and the payment stands.
- * No dry run can rule this out, since the price may change after it.
+ * No dry run can rule this out, since the price may change after it. In a program that draws on a
+ * purse, the {@code try} must hold the payment too.
  */
 final class Offers {
   private static final String ADVICE =
@@ -34,7 +38,9 @@ final class Offers {
     Offers offers = new Offers(subject);
     for (Proc proc : subject.flow.procs) {
       if (proc instanceof Proc.Send send
-          && (offers.isStrangers(send.channel()) || offers.isUnregistered(send))) {
+          && (offers.isStrangers(send.channel())
+              || offers.isComputed(send.channel())
+              || offers.isUnregistered(send))) {
         offers.check(send, send.at(), "send");
       } else if (proc instanceof Proc.Eval eval && offers.isStrangers(eval.code())) {
         offers.check(eval, eval.at(), "code");
@@ -45,7 +51,7 @@ final class Offers {
   /** A stack in the message itself goes home if the message is left out. */
   @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
   private void check(Proc use, int at, String what) {
-    if (flow.isTried(use)) {
+    if (flow.isTried(use) && flow.draft().draws().isEmpty()) {
       return;
     }
     Set<Proc> running = flow.running(true);
@@ -56,8 +62,12 @@ final class Offers {
             new Custody(flow, subject.routes),
             new Triggers(flow, subject.routes, _ -> false),
             subject.publishers);
+    List<Proc> payments =
+        running.stream().filter(it -> payouts.isOne(it) || handsOver(it)).toList();
     if (running.contains(use)
-        && running.stream().anyMatch(it -> it != use && (payouts.isOne(it) || handsOver(it)))) {
+        && (flow.isTried(use)
+            ? outliveItsTry(payments, use)
+            : payments.stream().anyMatch(it -> it != use))) {
       throw new Objection(
           "toll-unknown",
           at,
@@ -65,6 +75,40 @@ final class Offers {
               .formatted(what),
           ADVICE);
     }
+  }
+
+  /** A {@code try} takes back only what is in it. Each of several may have its own payment. */
+  private boolean outliveItsTry(List<Proc> payments, Proc use) {
+    Proc.Try nearest =
+        flow.nesting().around(use).stream()
+            .map(Nesting.Step::around)
+            .filter(it -> it instanceof Proc.Try each && contains(each.attempt(), use))
+            .map(Proc.Try.class::cast)
+            .findFirst()
+            .orElseThrow();
+    boolean hasItsOwn = payments.stream().anyMatch(it -> contains(nearest.attempt(), it));
+    return payments.stream()
+        .anyMatch(it -> !contains(nearest, it) && !(hasItsOwn && flow.isTried(it)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private static boolean contains(Proc whole, Proc part) {
+    return whole == part || Terms.children(whole).stream().anyMatch(it -> contains(it, part));
+  }
+
+  /** Whether it may be an open name that is known only in the run, so no ledger can price it. */
+  private boolean isComputed(Expr channel) {
+    return flow.values(channel).stream()
+        .anyMatch(
+            value ->
+                switch (value) {
+                  case Value.Computed _ -> true;
+                  case Value.Foreign _ -> !Store.mayBeAnyName(value);
+                  case Value.Collection _ ->
+                      flow.within(List.of(channel)).stream()
+                          .noneMatch(Value.Name.class::isInstance);
+                  default -> false;
+                });
   }
 
   /** Whether it sends a stack to others, or calls an import that may pay from an account. */
