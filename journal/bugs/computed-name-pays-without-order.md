@@ -9,6 +9,8 @@
 
 **Cause.** [The check of offers](../strangers-prices.md) knew only names that came from strangers, and took any `try` as enough.
 
-**Fix.** A computed open name counts as a stranger's, since no ledger can price it beforehand. In a program that draws on a purse, the nearest `try` must hold the payment too. Several may each have their own.
+**Fix.** A computed open name counts as a stranger's, since no ledger can price it beforehand. The nearest `try` must hold the payment too: any payment if the program draws on a purse, and otherwise those of the same call, private contracts included. Several may each pair an order with a payment, but a `try` that holds a payment and no order pairs nothing.
 
-**Limits.** A program that draws on no purse may still have `try` round the send alone: that is how a contract keeps a bad recipient from stopping a payout. Nor does the check tell which of several tried payments belongs to which order.
+**Tried.** Refusing every `try` round a send alone left no way to write an escrow that pays its carrier whatever a stranger's desk does with its fee (`ThirdPartiesTest`). So a send of tokens may still stand alone beside a payout of what the contract kept.
+
+**Limits.** Where each of two orders has a payment under its own `try`, the check takes the author's word for which belongs to which.

@@ -9,10 +9,7 @@
 | Source | Seen |
 |---|---|
 | A timer with `else abort`, due after an end that `on start` fixed | It neither aborts nor fires, and a worker gets nothing |
-| A split of a negative `Int` argument that was tested against the count | It takes nothing, and goes on |
 | A standing payment whose timers are set from `now()`, while a stranger fills the ledger past the service's end | The landlord got 1,000 of 5,000. With fixed due times, all is paid |
 | 700 tokens that another service holds for one that then ends | They return after the end, and miss the heir. `estate(address, heir)` aborts |
-
-One sound source is refused: `split(30)` and then `split(70)`, each with `else ()`, after requiring 100.
 
 By reading, `on end` could also see a flag that a timer's `else return` would have skipped.

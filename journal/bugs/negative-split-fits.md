@@ -11,4 +11,4 @@
 
 **Fix.** An amount with a difference or a negation in it fits only after a test that rules out a negative result. `min(n, count(stack))` still passes, since that is `upTo`.
 
-**Not followed.** An `Int` that comes from elsewhere, such as an argument, passes once it is tested against the count. If it is negative, nothing is taken.
+**Second fix.** An `Int` argument, cell or row still passed once it was tested against the count. Now every value is doubted unless it is declared `Nat` or tested against 0. What is known of a count also outlasts a split of a fixed amount, so `split(30)` and then `split(70)` pass after requiring 100.

@@ -58,7 +58,12 @@ class OffersTest {
         "PAY | try { @branch!(1) } else { Nil }",
         "PAY | for (till: Name<10> <<- @0) { try { till!(1) } else { Nil } }",
         "try { PAY | try { @branch!(1) } else { Nil } } else { Nil }",
-        "PAY | try { @branch!(1) | deposit(draw(other, 1), shop) } else { Nil }"
+        "PAY | try { @branch!(1) | deposit(draw(other, 1), shop) } else { Nil }",
+        "try { PAY } else { Nil } | try { @branch!(1) | deposit(draw(other, 1), shop) } else { Nil }",
+        "try { PAY | try { @branch!(1) | deposit(draw(other, 1), shop) } else { Nil } } else { Nil }",
+        "new buy in { publish buy | contract buy(@pay: Stack) = { deposit(pay, shop) | try { @branch!(1) } else { Nil } } }",
+        "new buy, till in { publish buy | till!(draw(payer, 900)) | contract buy() = { for (@pot <- till) { deposit(pot, shop) | try { @branch!(1) } else { Nil } } } }",
+        "new buy, order in { publish buy | contract order() = { try { @branch!(1) } else { Nil } } | contract buy(@pay: Stack) = { deposit(pay, shop) | order!() } }"
       })
   void aPaymentDoesNotOutliveItsOrder(String body) {
     assertThat(verdict(source(", branch: String " + body), Options.DEFAULT))
@@ -71,6 +76,8 @@ class OffersTest {
         "try { PAY | @(\"orders/\" ++ branch)!(1) } else { Nil }",
         "try { PAY | @branch!(1) } else { Nil } | try { @branch!(2) | deposit(draw(other, 1), shop) } else { Nil }",
         "new own in { PAY | @(*own, branch)!(1) }",
+        "new buy in { publish buy | contract buy(@pay: Stack) = { try { deposit(pay, shop) | @branch!(1) } else { Nil } } }",
+        "new buy, ask in { publish buy | publish ask | contract buy(@pay: Stack) = { deposit(pay, shop) } | contract ask() = { try { @branch!(1) } else { Nil } } }",
         "@branch!(1)"
       })
   void aComputedNameThatCanLoseNothingProves(String body) {

@@ -25,6 +25,13 @@ class ShortfallsTest {
         "require count(pay) >= 99 else \"no\"; PAY<count(pay) - 100>",
         "let rest = count(pay) - sold; require rest <= count(pay) else \"no\"; PAY<rest>",
         "PAY<count(pay) / 100 * 101>",
+        "if (count(pay) < n) { abort \"no\" }; PAY<n>",
+        "require count(pay) >= n * 100 else \"no\"; PAY<n * 100>",
+        "require count(pay) >= debt else \"no\"; PAY<debt>",
+        "let due = debts.get(0) else abort \"no\"; require count(pay) >= due else \"no\"; PAY<due>",
+        "let due = prices.get(0) else n; require count(pay) >= due else \"no\"; PAY<due>",
+        "var due = n; each _ in [1, 2] { due -= 1 }; require count(pay) >= due else \"no\"; PAY<due>",
+        "require count(pay) >= 100 else \"no\"; PAY<30>; PAY<71>",
         "require count(pay) >= 99 else \"no\"; PAY<100>",
         "require count(pay) >= 100 or n == 0 else \"no\"; PAY<100>",
         "require count(pay) >= 100 else \"no\"; PAY<100>; PAY<100>",
@@ -56,7 +63,11 @@ class ShortfallsTest {
         "let items = count(pay) / 100; PAY<100 * items>",
         "require count(pay) >= 100 and n == 0 else \"no\"; PAY<60>",
         "require count(pay) == sold * 2 else \"no\"; PAY<sold * 2>",
-        "if (count(pay) < n) { abort \"no\" }; PAY<n>",
+        "if (n < 0 or count(pay) < n) { abort \"no\" }; PAY<n>",
+        "require count(pay) >= tip else \"no\"; PAY<tip>",
+        "let due = prices.get(0) else abort \"no\"; require count(pay) >= due else \"no\"; PAY<due>",
+        "let due = prices.get(0) else 5; require count(pay) >= due else \"no\"; PAY<due>",
+        "require count(pay) >= 100 else \"no\"; PAY<30>; PAY<70>",
         "each _ in [1, 2] { if (count(pot) >= 5) { deposit(pot.split(5) else (), owner) } }"
       })
   void anAmountThatFitsNeedsNoWayOut(String code) {
@@ -105,10 +116,10 @@ class ShortfallsTest {
     return """
         purse owner
         service "shop" ends by 9000 to owner {
-          cell sold: Nat
+          cell sold: Nat; cell debt: Int; table debts: Nat -> Int; table prices: Nat -> Nat
           cell pot: Stack
           private method raise() { sold += 1; refund(pot) }
-          method buy(n: Int, pay: Stack) { sold += 1; %s }
+          method buy(n: Int, tip: Nat, pay: Stack) { sold += 1; %s }
         }"""
         .formatted(code.replaceAll("PAY<(.*?)>", "deposit(pay.split($1) else (), owner)") + change);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Type;
 
 /** Numbers the values of a routine, so that two with one number are equal, and compares them. */
 final class Amounts {
@@ -27,6 +28,14 @@ final class Amounts {
   private final List<Form> forms = new ArrayList<>();
   private final Map<Form, Integer> numbers = new HashMap<>();
 
+  /** What the declarations say of some values. The runtime holds each to its type. */
+  private final Map<Integer, Type> types = new HashMap<>();
+
+  int declared(int value, Type type) {
+    types.put(value, type);
+    return value;
+  }
+
   int unknown() {
     return numberOf(new Unknown(forms.size()));
   }
@@ -43,12 +52,36 @@ final class Amounts {
     return switch (op) {
       case ADD, MULTIPLY, MIN, MAX, EQUAL, NOT_EQUAL ->
           numberOf(new Result(op, operands.stream().sorted().toList()));
-      case SUBTRACT, DIVIDE, REMAINDER, NEGATE, LESS, LESS_OR_EQUAL, NOT, NTH, LENGTH ->
+      case SUBTRACT, DIVIDE, REMAINDER, NEGATE, LESS, LESS_OR_EQUAL, NOT ->
           numberOf(new Result(op, operands));
+      case LENGTH -> declared(numberOf(new Result(op, operands)), Type.NAT);
+      case NTH -> part(operands.getFirst(), operands.getLast());
       case GREATER -> result(Primitive.LESS, operands.reversed());
       case GREATER_OR_EQUAL -> result(Primitive.LESS_OR_EQUAL, operands.reversed());
       default -> unknown();
     };
+  }
+
+  private int part(int whole, int index) {
+    int part = numberOf(new Result(Primitive.NTH, List.of(whole, index)));
+    Type type = types.get(whole);
+    if (type != null && type.kind() == Type.Kind.LIST) {
+      return declared(part, type.item());
+    }
+    return type != null
+            && forms.get(index) instanceof Constant(long field)
+            && field >= 0
+            && field < type.parts().size()
+        ? declared(part, type.parts().get((int) field))
+        : part;
+  }
+
+  /** What is shown of the count that is left, once a fixed amount has been taken from another. */
+  List<AtMost> shownOfRest(int rest, int count, int amount, Set<AtMost> shown) {
+    return shown.stream()
+        .filter(it -> it.limit() == count && positive(amount) > 0)
+        .map(it -> new AtMost(constant(positive(it.value()) - positive(amount)), rest))
+        .toList();
   }
 
   /** What follows if a condition has that value. */
@@ -67,7 +100,7 @@ final class Amounts {
     };
   }
 
-  /** Whether an amount is sure to be at most a count, and no sum that may come out negative. */
+  /** Whether an amount is sure to be at most a count, and not negative. */
   boolean fits(int amount, int count, Set<AtMost> shown) {
     return isUpTo(amount, count)
         || (isAtMost(amount, count, shown) && !mayBeNegative(amount, shown));
@@ -83,7 +116,9 @@ final class Amounts {
   private boolean mayBeNegative(int amount, Set<AtMost> shown) {
     Set<Integer> doubtful = new HashSet<>();
     for (int value = 0; value <= amount; value++) {
-      if (mayBeNegativeByForm(value, shown, doubtful) && !isAtLeast(value, 0, shown)) {
+      if (!Type.NAT.equals(types.get(value))
+          && mayBeNegativeByForm(value, shown, doubtful)
+          && !isAtLeast(value, 0, shown)) {
         doubtful.add(value);
       }
     }
@@ -92,10 +127,10 @@ final class Amounts {
 
   private boolean mayBeNegativeByForm(int value, Set<AtMost> shown, Set<Integer> doubtful) {
     if (!(forms.get(value) instanceof Result(Primitive op, List<Integer> operands))) {
-      return forms.get(value) instanceof Constant(long number) && number < 0;
+      return !(forms.get(value) instanceof Constant(long number)) || number < 0;
     }
     return switch (op) {
-      case NEGATE -> true;
+      case NEGATE, NTH -> true;
       case SUBTRACT -> !covers(operands.getFirst(), operands.getLast(), shown);
       case MAX -> doubtful.containsAll(operands);
       default -> operands.stream().anyMatch(doubtful::contains);

@@ -15,11 +15,13 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Position;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 
 /**
  * Finds the splits that may have too few and go on all the same, so that a shortfall passes for a
@@ -47,7 +49,10 @@ public final class Shortfalls {
   /** Whether a {@code return} leads to code of the same service, which goes on. */
   private final boolean returnsWithin;
 
-  private Shortfalls(SortedSet<Integer> found, boolean returnsWithin) {
+  private final Direct code;
+
+  private Shortfalls(Direct code, SortedSet<Integer> found, boolean returnsWithin) {
+    this.code = code;
     this.returnsWithin = returnsWithin;
     this.found = found;
   }
@@ -71,7 +76,7 @@ public final class Shortfalls {
     }
     for (int i = 0; i < routines.size(); i++) {
       // The methods follow the entry.
-      new Shortfalls(found, called.contains(i - 1)).follow(routines.get(i).body());
+      new Shortfalls(code, found, called.contains(i - 1)).follow(routines.get(i));
     }
     return found.stream().map(Shortfalls::refusal).toList();
   }
@@ -85,16 +90,37 @@ public final class Shortfalls {
         "Write `else abort \"why\"`, or `return` from a method that no other code of the service calls. To take as many as there are, write `stack.upTo(amount)`.");
   }
 
+  private void follow(Routine routine) {
+    List<Field> parameters = routine.signature().parameters();
+    for (int i = 0; i < parameters.size(); i++) {
+      known.values().put(new Term.Local(i), unknown(parameters.get(i).type()));
+    }
+    for (int i = 0; i < code.parameters().size(); i++) {
+      amounts.declared(amounts.argument(i), code.parameters().get(i));
+    }
+    follow(routine.body());
+  }
+
+  private int unknown(Type type) {
+    return amounts.declared(amounts.unknown(), type.counted());
+  }
+
+  private Service service() {
+    return Objects.requireNonNull(code.service());
+  }
+
   /** Goes past a term, and gives its value. */
   private int follow(Term term) {
     return switch (term) {
       case Term.Literal(Data.Int(long number)) -> amounts.constant(number);
       case Term.Input(int index) -> amounts.argument(index);
+      case Term.Cell(int index) ->
+          known.values().computeIfAbsent(term, _ -> unknown(service().cells().get(index).type()));
       case Term.Place _ -> known.values().computeIfAbsent(term, _ -> amounts.unknown());
       case Term.Block it when !it.terms().isEmpty() -> followAll(it.terms()).getLast();
       case Term.Select it ->
           amounts.result(Primitive.NTH, List.of(follow(it.tuple()), amounts.constant(it.index())));
-      case Term.Let(Binder.Bind(int slot), Term value) -> store(new Term.Local(slot), value);
+      case Term.Let it -> bind(it.binder(), follow(it.value()));
       case Term.Assign it -> store(it.place(), it.value());
       case Term.If it -> conditional(it);
       case Term.Each it -> loop(it);
@@ -106,6 +132,17 @@ public final class Shortfalls {
     List<Integer> values = new ArrayList<>();
     terms.forEach(it -> values.add(follow(it)));
     return values;
+  }
+
+  private int bind(Binder binder, int value) {
+    if (binder instanceof Binder.Bind(int slot)) {
+      known.values().put(new Term.Local(slot), value);
+    } else if (binder instanceof Binder.Fields(List<Binder> fields)) {
+      for (int i = 0; i < fields.size(); i++) {
+        bind(fields.get(i), amounts.result(Primitive.NTH, List.of(value, amounts.constant(i))));
+      }
+    }
+    return amounts.unknown();
   }
 
   private int store(Term place, Term term) {
@@ -121,26 +158,56 @@ public final class Shortfalls {
       operands.remove(operands.lastIndexOf(otherwise));
     }
     List<Integer> values = followAll(operands);
+    if (term instanceof Term.Apply it && it.op() == Primitive.SPLIT) {
+      return split(it, values.getLast());
+    }
     if (otherwise != null) {
-      // A split looks at its stack only once the amount is worked out.
-      if (term instanceof Term.Apply it
-          && it.op() == Primitive.SPLIT
-          && goesOn(otherwise)
-          && !amounts.fits(values.getLast(), follow(operands.getFirst()), known.shown())) {
-        found.add(it.at());
-      }
       meet(known.copy(), after(otherwise, known));
     }
     forgetChangedBy(term);
     if (otherwise != null && FlowGraph.completes(otherwise)) {
-      return amounts.unknown();
+      boolean isPlain = otherwise instanceof Term.Literal(Data.Int(long number)) && number >= 0;
+      return isPlain && term instanceof Term.Lookup it ? row(it) : amounts.unknown();
     }
     return switch (term) {
-      case Term.Fit _ -> values.getFirst();
-      case Term.Apply it ->
-          it.op() == Primitive.COUNT ? values.getFirst() : amounts.result(it.op(), values);
+      case Term.Fit it -> fitted(values.getFirst(), it.type());
+      case Term.Lookup it -> row(it);
+      case Term.Call it -> unknown(service().methods().get(it.method()).signature().result());
+      case Term.Apply it when it.op() == Primitive.COUNT ->
+          amounts.declared(values.getFirst(), Type.NAT);
+      case Term.Apply it -> amounts.result(it.op(), values);
       default -> amounts.unknown();
     };
+  }
+
+  private int row(Term.Lookup lookup) {
+    return lookup.mode() == Term.Lookup.Mode.GET || lookup.mode() == Term.Lookup.Mode.TAKE
+        ? unknown(service().tables().get(lookup.table()).value())
+        : amounts.unknown();
+  }
+
+  private int fitted(int value, Type type) {
+    if (type.equals(Type.NAT)) {
+      known.shown().add(new Amounts.AtMost(amounts.constant(0), value));
+    }
+    return value;
+  }
+
+  private int split(Term.Apply split, int amount) {
+    // A split looks at its stack only once the amount is worked out.
+    Term stack = split.operands().getFirst();
+    int count = amounts.declared(follow(stack), Type.NAT);
+    Term otherwise = split.otherwise();
+    if (otherwise != null) {
+      if (goesOn(otherwise) && !amounts.fits(amount, count, known.shown())) {
+        found.add(split.at());
+      }
+      meet(known.copy(), after(otherwise, known));
+    }
+    int rest = unknown(Type.NAT);
+    known.shown().addAll(amounts.shownOfRest(rest, count, amount, known.shown()));
+    known.values().put(stack, rest);
+    return amounts.unknown();
   }
 
   private boolean goesOn(Term otherwise) {

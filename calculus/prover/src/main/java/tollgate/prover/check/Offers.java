@@ -1,11 +1,15 @@
 package tollgate.prover.check;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
-import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Custody;
@@ -17,8 +21,8 @@ import tollgate.prover.flow.Value;
 /**
  * Objects to a send or a run at a price that a stranger sets, outside {@code try}, in a program
  * that pays anywhere else. If the offer is too low, that part is left out and the payment stands.
- * No dry run can rule this out, since the price may change after it. In a program that draws on a
- * purse, the {@code try} must hold the payment too.
+ * No dry run can rule this out, since the price may change after it. The {@code try} must hold the
+ * payment too: any of a program that draws on a purse, and otherwise those of the same call.
  */
 final class Offers {
   private static final String ADVICE =
@@ -36,59 +40,101 @@ final class Offers {
 
   static void check(Subject subject) {
     Offers offers = new Offers(subject);
-    for (Proc proc : subject.flow.procs) {
-      if (proc instanceof Proc.Send send
-          && (offers.isStrangers(send.channel())
-              || offers.isComputed(send.channel())
-              || offers.isUnregistered(send))) {
-        offers.check(send, send.at(), "send");
-      } else if (proc instanceof Proc.Eval eval && offers.isStrangers(eval.code())) {
-        offers.check(eval, eval.at(), "code");
-      }
+    List<Proc> uses = subject.flow.procs.stream().filter(offers::isUnpriced).toList();
+    if (!uses.isEmpty()) {
+      offers.check(uses);
     }
+  }
+
+  private boolean isUnpriced(Proc proc) {
+    return proc instanceof Proc.Send send
+        ? isStrangers(send.channel()) || isComputed(send.channel()) || isUnregistered(send)
+        : proc instanceof Proc.Eval eval && isStrangers(eval.code());
   }
 
   /** A stack in the message itself goes home if the message is left out. */
   @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-  private void check(Proc use, int at, String what) {
-    if (flow.isTried(use) && flow.draft().draws().isEmpty()) {
-      return;
-    }
+  private void check(List<Proc> uses) {
     Set<Proc> running = flow.running(true);
-    Payouts payouts =
-        new Payouts(
-            flow,
-            subject.routes,
-            new Custody(flow, subject.routes),
-            new Triggers(flow, subject.routes, _ -> false),
-            subject.publishers);
+    Triggers triggers = new Triggers(flow, subject.routes, _ -> false);
+    Custody custody = new Custody(flow, subject.routes);
+    Payouts payouts = new Payouts(flow, subject.routes, custody, triggers, subject.publishers);
     List<Proc> payments =
         running.stream().filter(it -> payouts.isOne(it) || handsOver(it)).toList();
-    if (running.contains(use)
-        && (flow.isTried(use)
-            ? outliveItsTry(payments, use)
-            : payments.stream().anyMatch(it -> it != use))) {
-      throw new Objection(
-          "toll-unknown",
-          at,
-          "another deployment sets the price of this %s. If the offer is too low it is left out, and the program still pays"
-              .formatted(what),
-          ADVICE);
+    for (Proc use : uses.stream().filter(running::contains).toList()) {
+      if (flow.isTried(use)
+          ? payments.stream()
+              // One recipient of what a contract kept must not be able to stop the others' payouts.
+              .filter(it -> !(payments.contains(use) && payouts.paysFromState(it)))
+              .filter(it -> !asksForItsName(it, use))
+              .anyMatch(it -> outlives(it, use, uses, payments, triggers))
+          : payments.stream().anyMatch(it -> it != use)) {
+        throw new Objection(
+            "toll-unknown",
+            use instanceof Proc.Send send ? send.at() : ((Proc.Eval) use).at(),
+            "another deployment sets the price of this %s. If the offer is too low it is left out, and the program still pays"
+                .formatted(use instanceof Proc.Send ? "send" : "code"),
+            ADVICE);
+      }
     }
   }
 
-  /** A {@code try} takes back only what is in it. Each of several may have its own payment. */
-  private boolean outliveItsTry(List<Proc> payments, Proc use) {
-    Proc.Try nearest =
-        flow.nesting().around(use).stream()
-            .map(Nesting.Step::around)
-            .filter(it -> it instanceof Proc.Try each && contains(each.attempt(), use))
-            .map(Proc.Try.class::cast)
-            .findFirst()
-            .orElseThrow();
-    boolean hasItsOwn = payments.stream().anyMatch(it -> contains(nearest.attempt(), it));
-    return payments.stream()
-        .anyMatch(it -> !contains(nearest, it) && !(hasItsOwn && flow.isTried(it)));
+  /** A {@code try} takes back only what is in it. Each of several may pair an order and a price. */
+  private boolean outlives(
+      Proc payment, Proc use, List<Proc> uses, List<Proc> payments, Triggers triggers) {
+    Proc.Try guard = guardOf(use);
+    boolean areBothPaired =
+        payments.stream().anyMatch(it -> contains(guard.attempt(), it))
+            && flow.isTried(payment)
+            && uses.stream()
+                .anyMatch(it -> flow.isTried(it) && contains(guardOf(it).attempt(), payment));
+    return !contains(guard, payment)
+        && !areBothPaired
+        && (!flow.draft().draws().isEmpty() || areOfOneCall(payment, use, triggers));
+  }
+
+  /** A call with no tokens, whose answer names the recipient, cannot be under the same try. */
+  private boolean asksForItsName(Proc call, Proc use) {
+    if (!(call instanceof Proc.Send asking)
+        || subject.routes.of(asking).sorts.contains(Sort.Basic.STACK)) {
+      return false;
+    }
+    Set<Value> passed = flow.within(asking.arguments());
+    Expr name = use instanceof Proc.Send send ? send.channel() : ((Proc.Eval) use).code();
+    return flow.nesting().takers(use).stream()
+        .flatMap(it -> it.binds().stream())
+        .filter(it -> !Collections.disjoint(flow.values(it.channel()), passed))
+        .anyMatch(answer -> flow.nesting().mentions(name, it -> Terms.fieldOf(it, answer) >= 0));
+  }
+
+  private Proc.Try guardOf(Proc tried) {
+    return flow.nesting().around(tried).stream()
+        .filter(it -> it.around() instanceof Proc.Try && it.branch() == 0)
+        .map(it -> (Proc.Try) it.around())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean areOfOneCall(Proc one, Proc other, Triggers triggers) {
+    return !Collections.disjoint(startsOf(one, triggers), startsOf(other, triggers));
+  }
+
+  /** The contracts whose calls lead to a process, and the program's body if its own run does. */
+  private Set<Proc> startsOf(Proc proc, Triggers triggers) {
+    Set<Proc> starts = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Deque<Proc> due = new ArrayDeque<>(List.of(proc)); !due.isEmpty(); ) {
+      Optional<Proc.Receive> contract =
+          flow.nesting().takers(due.remove()).stream().filter(Proc.Receive::persistent).findFirst();
+      if (contract.isEmpty()) {
+        starts.add(flow.draft().body());
+      } else if (starts.add(contract.get())) {
+        contract.get().binds().stream()
+            .map(subject.routes::of)
+            .filter(triggers::isCall)
+            .forEach(it -> due.addAll(it.sends));
+      }
+    }
+    return starts;
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.

@@ -103,9 +103,20 @@ final class Payouts {
   }
 
   boolean movesOthers(Proc proc) {
+    return sourcesOf(proc).contains(Source.PROGRAM);
+  }
+
+  /** Whether it is in a contract, and moves only tokens that the call did not bring. */
+  boolean paysFromState(Proc proc) {
+    return sourcesOf(proc).equals(Set.of(Source.PROGRAM))
+        && flow.nesting().takers(proc).stream()
+            .anyMatch(it -> !triggers.outsideCalls(it).isEmpty());
+  }
+
+  private Set<Source> sourcesOf(Proc proc) {
     Set<Source> found = EnumSet.noneOf(Source.class);
     trace(stacksIn(Proc.operandsOf(proc), proc), proc, new HashSet<>(), found);
-    return found.contains(Source.PROGRAM);
+    return found;
   }
 
   /** The stacks that some of a process's operands move. */
