@@ -27,6 +27,14 @@ A draft knows neither the tariff nor the rules, so the default is a plain 10,000
 
 A stored purse is only an address. Nothing says which pins its funder meant, so a rule that refused some could lock an honest owner out, and one that kept the first pins that it saw would let the thief choose them. Such purses can still be spent from their files, and `purse new --made-earlier` writes a lost file again.
 
+These rules for stored purses were weighed again, and none was built. Each locks honest tokens for good, or stops no thief.
+
+| Rule | Why not |
+|---|---|
+| Only imports that were published before the switch | It stops a key that is stolen later. But a purse that is bound to `bid.rho` imports a new auction each time, and would be locked. So would one whose service ends, and any that a client of 0.7.0 makes afterwards. The header does not say which imports were meant to vary |
+| Only the publishers of its first use under rules 8 | The thief uses it first, and a purse that bids is tied to one seller |
+| No import that a key of the purse has published | The thief publishes with a second key |
+
 ## Co-signing
 
 The libraries checked the calls that they built, and signed anything that they had parsed. A parsed deployment now remembers where it came from, and takes a signature only after `checked`, or an explicit `allowingFaults`.

@@ -17,6 +17,21 @@ A signature counts for every account for which the intent lists its key. So the 
 
 Another lane's entry that names owners counts at the door as a stranger's until a cut has judged it, so that a lying lane cannot spend a victim's share with keys of its own. An entry by a revoked first key looks like any other, and still counts against its account until its cut drops it.
 
+## Owners are accounts
+
+At first an owner was a bare key, and [a replaced one still spent elsewhere](bugs/revoked-key-owns-elsewhere.md).
+
+| Option | Verdict |
+|---|---|
+| Let the old key die everywhere, with no successor | It locks a firm out when its only owner changes phones |
+| Refuse to replace a key that is listed elsewhere | It needs an index from key to account, and a stolen key could not be revoked |
+| Make the owner one more signer of the intent | No new format, but `isJoint` and the programs that read their signers would see a stranger |
+| Name the owner's own approvers in a clause | Chosen. The check still reads only records that the intent names |
+
+A seat counts only for those named before it, so one pass settles it and no circle can vouch for itself. A new owner cannot join through the account that it joins. The ledger can still be led into a circle by dropping the last other owner, which the command refuses, or by two changes in one cut that both parties sign.
+
+## Cost
+
 Until a network has one record, the check costs one read a cut. Afterwards it is one batched read for each signer.
 The aim is that this costs at most 2%, and that is not shown yet. On a shared machine, `bench ledger --contracts services` gave 21,817, 19,979 and 15,644 a second without the reads, and 14,908, 18,545 and 27,404 with them forced on, so the noise hides the answer. If a quiet machine shows more, keep a filter of the addresses that have records.
 

@@ -1,9 +1,12 @@
-# A replaced key still signs for other accounts that list it
+# A replaced key still signed for other accounts that listed it
 
 - Ids: none
-- Status: open
-- Found by: a model tester
-- Test: none
-- Meanwhile: replace a lost key in every account that lists it as an owner
+- Status: fixed
+- Found by: a model tester, before any release had accounts
+- Test: [`RotationTest.aKeyThatIsReplacedInItsOwnAccountIsReplacedInThoseThatListIt`](../../ledger/state/src/test/java/tollgate/state/RotationTest.java), [`AccountsTest.anOwnerWhoReplacesTheirKeyKeepsTheirPlace`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java)
 
-**Seen.** After a key was replaced in one account, it still spent from others whose owners include it. The manual says that a revoked key can do nothing.
+**Seen.** Ann owned a firm's account, and replaced her own key. The old key still spent from the firm.
+
+**Cause.** An owner was a bare key, while a signer, and a seat in a joint purse, was an account.
+
+**Fix.** An owner is an account too, and its present owners sign in its place. [The journal](../replacing-keys.md#owners-are-accounts) has the options.

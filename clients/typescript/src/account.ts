@@ -1,5 +1,6 @@
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { recordIn } from "./assets.js";
+import type { Seat } from "./clauses.js";
 import type { Committee } from "./committee.js";
 import type { PublicKey, Signer } from "./key.js";
 import { byKey, checkOwners, decodeOwners, type OwnerKey, type Owners } from "./owners.js";
@@ -8,6 +9,9 @@ import { Purse } from "./purse.js";
 import { parsePublicKey } from "./text.js";
 
 const SIGNER_FAMILY = "40";
+
+/** An owner: a key at hand, the `tgpub1…` of one elsewhere, or the account of one that was replaced. */
+type Holder = Signer | Account | string;
 
 /** An account and its keys at hand. It stands wherever a key does: in `signers`, and in purses. */
 export class Account {
@@ -20,11 +24,15 @@ export class Account {
    */
   constructor(
     readonly owners: Owners,
-    readonly keys: readonly (Signer | string)[],
+    readonly keys: readonly Holder[],
   ) {
     this.publicKey = checkOwners(owners).name;
     for (const key of keys.map(publicKeyOf))
       demand(this.#find(key) !== undefined, `key ${key} is no owner of that account`);
+    demand(
+      this.#replaced.every((it) => it.publicKey !== this.publicKey),
+      "an account cannot own itself",
+    );
   }
 
   /** A key that still signs for itself. */
@@ -38,7 +46,23 @@ export class Account {
   }
 
   get atHand(): Signer[] {
-    return this.keys.filter((key) => typeof key !== "string");
+    return this.keys.flatMap((key) =>
+      typeof key === "string" ? [] : key instanceof Account ? key.atHand : [key],
+    );
+  }
+
+  /** Who signs for those of some owners whose own keys have been replaced. */
+  seatsOf(owners: readonly OwnerKey[]): Seat[] {
+    return this.#replaced
+      .filter((it) => owners.some(({ key }) => key === it.publicKey))
+      .flatMap((it) => [
+        { name: it.publicKey, approvers: it.approvers },
+        ...it.seatsOf(it.approvers),
+      ]);
+  }
+
+  get #replaced(): Account[] {
+    return this.keys.filter((it) => it instanceof Account).filter((it) => it.owners.version > 0);
   }
 
   /** As many of its owners as must sign, or none if it signs for itself. */
@@ -49,7 +73,7 @@ export class Account {
   }
 
   /** The account as `replaceOwners` will leave it. A key that stays keeps what it has signed. */
-  withOwners(keys: readonly (Signer | string)[], threshold = 1): Account {
+  withOwners(keys: readonly Holder[], threshold = 1): Account {
     const version = this.owners.version + 1;
     const next = keys.map(publicKeyOf).map((key) => this.#find(key) ?? { key, serial: version });
     return new Account({ name: this.publicKey, version, threshold, keys: next.sort(byKey) }, keys);
@@ -60,7 +84,7 @@ export class Account {
   }
 }
 
-function publicKeyOf(key: Signer | string): PublicKey {
+function publicKeyOf(key: Holder): PublicKey {
   return typeof key === "string" ? parsePublicKey(key) : key.publicKey;
 }
 

@@ -6,11 +6,18 @@ import {
   decodeOwners,
   encodeKeys,
   encodeOwners,
+  newcomersOf,
   type OwnerKey,
   type Owners,
 } from "./owners.js";
 
-const [CEILING, APPROVERS, CHANGE] = [1, 2, 3];
+const [CEILING, APPROVERS, CHANGE, SEATS] = [1, 2, 3, 4];
+
+/** Who signs in the place of an owner whose own key has been replaced. */
+export interface Seat {
+  readonly name: PublicKey;
+  readonly approvers: readonly OwnerKey[];
+}
 
 export interface Clauses {
   /** The most that the paying purse puts up: fuel, draws and deposit together. */
@@ -19,32 +26,41 @@ export interface Clauses {
   readonly approvers?: readonly (readonly OwnerKey[])[];
   /** The first signer's next owners. */
   readonly change?: Owners;
+  /** Each counts only for the owners that are named before it. */
+  readonly seats?: readonly Seat[];
 }
 
 type Signed = Clauses & { readonly signers: readonly PublicKey[] };
 
-export function countClauses({ ceiling, approvers, change }: Clauses): number {
-  return [ceiling, approvers, change].filter((it) => it !== undefined).length;
+export function countClauses({ ceiling, approvers, change, seats }: Clauses): number {
+  return [ceiling, approvers, change, seats].filter((it) => it !== undefined).length;
 }
 
 export function encodeClauses(clauses: Clauses, out: Encoder): Encoder {
-  const { ceiling, approvers, change } = clauses;
+  const { ceiling, approvers, change, seats } = clauses;
   out.nat(countClauses(clauses));
   if (ceiling !== undefined) out.u8(CEILING).tokens(ceiling);
   if (approvers) out.u8(APPROVERS).list(approvers, (keys) => encodeKeys(keys, out));
-  return change ? encodeOwners(change, out.u8(CHANGE)) : out;
+  if (change) encodeOwners(change, out.u8(CHANGE));
+  if (seats) out.u8(SEATS).list(seats, (it) => encodeKeys(it.approvers, out.hash(it.name)));
+  return out;
 }
 
 export function decodeClauses(from: Decoder): Clauses {
   let [clauses, last]: [Clauses, number] = [{}, 0];
   for (let left = from.nat(); left > 0; left--) {
     const tag = from.u8();
-    demand(tag > last && tag <= CHANGE, "a clause is unknown, or out of order");
+    demand(tag > last && tag <= SEATS, "a clause is unknown, or out of order");
     last = tag;
     if (tag === CEILING) clauses = { ceiling: from.tokens() };
     else if (tag === APPROVERS)
       clauses = { ...clauses, approvers: from.list(() => decodeKeys(from)) };
-    else clauses = { ...clauses, change: decodeOwners(from) };
+    else if (tag === CHANGE) clauses = { ...clauses, change: decodeOwners(from) };
+    else
+      clauses = {
+        ...clauses,
+        seats: from.list(() => ({ name: from.hash(), approvers: decodeKeys(from) })),
+      };
   }
   return clauses;
 }
@@ -53,9 +69,9 @@ export function decodeClauses(from: Decoder): Clauses {
 export function keysOf(intent: Signed): readonly PublicKey[] {
   const { signers, approvers, change } = intent;
   if (!approvers && !change) return signers;
-  const newcomers = change?.keys.filter(({ serial }) => serial === change.version) ?? [];
+  const joining = change ? keysBehind(intent, change.name, newcomersOf(change)) : [];
   const approving = signers.flatMap((signer, i) => keysFor(intent, signer, i));
-  return [...new Set([...approving, ...newcomers.map(({ key }) => key)])];
+  return [...new Set([...approving, ...joining])];
 }
 
 /** The signers for which a key's signature counts. */
@@ -63,7 +79,32 @@ export function signersBehind(intent: Signed, key: PublicKey): PublicKey[] {
   return intent.signers.filter((signer, i) => keysFor(intent, signer, i).includes(key));
 }
 
-function keysFor({ approvers }: Signed, signer: PublicKey, index: number): PublicKey[] {
-  const listed = approvers?.[index] ?? [];
-  return listed.length === 0 ? [signer] : listed.map(({ key }) => key);
+function keysFor(intent: Signed, signer: PublicKey, index: number): PublicKey[] {
+  const listed = intent.approvers?.[index] ?? [];
+  return listed.length === 0 ? [signer] : keysBehind(intent, signer, listed);
+}
+
+/** The keys that sign when these approve for an account. An owner with no seat signs for itself. */
+function keysBehind(
+  { seats = [] }: Clauses,
+  name: PublicKey,
+  approvers: readonly OwnerKey[],
+): PublicKey[] {
+  const own: PublicKey[] = [];
+  const open = new Set<PublicKey>();
+  const take = (seat: Seat) => {
+    for (const { key } of seat.approvers) {
+      if (key === seat.name) own.push(key);
+      else open.add(key);
+    }
+  };
+  take({ name, approvers });
+  for (const seat of seats) if (open.delete(seat.name)) take(seat);
+  return [...own, ...open];
+}
+
+/** The clause for these seats, where each stands after all that name it. */
+export function seatsClause(all: readonly Seat[]): Clauses {
+  const seats = all.filter(({ name }, i) => all.findLastIndex((it) => it.name === name) === i);
+  return seats.length > 0 ? { seats } : {};
 }

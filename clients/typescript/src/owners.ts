@@ -23,6 +23,11 @@ export interface Owners {
 
 export const byKey = (a: OwnerKey, b: OwnerKey): number => (a.key < b.key ? -1 : 1);
 
+/** The keys that are new in this version. Each signs the change. */
+export function newcomersOf({ keys, version }: Owners): OwnerKey[] {
+  return keys.filter(({ serial }) => serial === version);
+}
+
 export function checkOwners(owners: Owners): Owners {
   const { threshold, keys } = owners;
   demand(keys.length <= OWNERS_MAX, `an account has at most ${OWNERS_MAX} owners`);

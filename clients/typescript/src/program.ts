@@ -1,4 +1,5 @@
 import { Account } from "./account.js";
+import { seatsClause } from "./clauses.js";
 import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
@@ -136,6 +137,7 @@ export class Program {
     );
     const intent = {
       ...(approvers.some((keys) => keys.length > 0) && { approvers }),
+      ...seatsClause(accounts.flatMap((it) => it.seatsOf(it.approvers))),
       networkId: network.networkId,
       epoch: network.epoch,
       ...(call.window ?? windowStarting(Date.now(), call.validForMs ?? LIFETIME_MS)),

@@ -1,8 +1,10 @@
 import { hex } from "@scure/base";
 import type { Account } from "./account.js";
+import { seatsClause } from "./clauses.js";
 import { demand } from "./codec.js";
 import { Deployment } from "./deployment.js";
 import type { Domain } from "./network.js";
+import { newcomersOf } from "./owners.js";
 import { type Call, Program, signedAtHand } from "./program.js";
 
 /** The only program that goes with a change of owners. `vectors/ledger.json` pins it. */
@@ -27,7 +29,8 @@ export function replaceOwners(
   );
   const bytes = hex.decode(EMPTY_BLOCK);
   const { intent } = Program.ofBlock(bytes).call(network, { ...call, signers: [account] });
-  return signedAtHand(Deployment.unsigned({ ...intent, change: next.owners }, bytes), [
+  const seats = seatsClause([...(intent.seats ?? []), ...next.seatsOf(newcomersOf(next.owners))]);
+  return signedAtHand(Deployment.unsigned({ ...intent, change: next.owners, ...seats }, bytes), [
     account,
     next,
   ]);

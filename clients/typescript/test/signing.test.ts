@@ -129,6 +129,23 @@ test("an account keeps its address while its keys change", async () => {
   );
   assert.throws(() => theft.sponsoredBy(b), /does not own the purse/);
   assert.throws(() => theft.allowingFaults().signedBy(b), /a sponsor gives only/);
+
+  // An owner who replaces their own key keeps their place, and the old key loses it.
+  const c = SigningKey.development(23);
+  const moved = Account.first(a).withOwners([c]);
+  const move = await net.submit(replaceOwners(net.network, Account.first(a), moved));
+  await net.client.owners(moved.address, move.height);
+  const through = new Account(next.owners, [moved, b]);
+  const seated = transfer.call(net.network, { ...payment, signers: [through] });
+  assert.equal((await net.submit(Deployment.parse(seated.toText()))).status, "executed");
+  const stale = transfer.call(net.network, { ...payment, signers: [next] });
+  assert.equal((await impatient.submit(stale)).kind, "unknown");
+  const lent = transfer.call(net.network, {
+    ...payment,
+    signers: [new Account(next.owners, [new Account(moved.owners, []), b])],
+    purses: { payer: Purse.of(c) },
+  });
+  assert.throws(() => lent.sponsoredBy(c), /a sponsor gives only/);
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {

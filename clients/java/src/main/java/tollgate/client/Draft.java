@@ -51,7 +51,7 @@ public final class Draft {
   private final List<SigningKey> funders = new ArrayList<>();
   private final List<Signatory> accounts = new ArrayList<>();
   private final List<PublicKey> willing = new ArrayList<>();
-  private @Nullable Owners change;
+  private @Nullable Signatory change;
   private final List<Published> known = new ArrayList<>();
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
@@ -81,7 +81,7 @@ public final class Draft {
   /** Adds an account as a signer. Those of its keys that are at hand sign now. */
   public Draft signedBy(Signatory account) {
     accounts.add(account);
-    keys.addAll(account.keys());
+    keys.addAll(account.allKeys());
     return coSigner(account.name());
   }
 
@@ -96,7 +96,13 @@ public final class Draft {
    * Deployment#signedBy}.
    */
   public static Draft replacingOwners(Domain network, Signatory account, Owners next) {
+    return replacingOwners(network, account, new Signatory(next, List.of()));
+  }
+
+  /** The same, where the new keys that are at hand sign now. */
+  public static Draft replacingOwners(Domain network, Signatory account, Signatory next) {
     Draft draft = new Draft(network, EmptyBlock.PROGRAM).signedBy(account);
+    draft.keys.addAll(next.allKeys());
     draft.change = next;
     return draft;
   }
@@ -273,7 +279,7 @@ public final class Draft {
       intent = account.approving(intent, willing);
     }
     if (change != null) {
-      intent = intent.changingTo(change);
+      intent = change.succeeding(intent, willing);
     }
     if (ceiling.isPresent()) {
       intent = intent.withCeiling(ceiling.getAsLong());

@@ -1,7 +1,10 @@
 package tollgate.client;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
@@ -10,16 +13,30 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 
-/** An account, and those of its owners' keys that are at hand. */
-public record Signatory(Owners owners, List<SigningKey> keys) {
+/**
+ * An account, and those of its owners' keys that are at hand.
+ *
+ * @param accounts the owners whose own keys have been replaced
+ */
+public record Signatory(Owners owners, List<SigningKey> keys, List<Signatory> accounts) {
   public Signatory {
     keys = List.copyOf(keys);
-    for (SigningKey key : keys) {
-      if (owners.find(key.publicKey()).isEmpty()) {
-        throw new MalformedException(
-            "key " + key.publicKey().toText() + " is no owner of that account");
+    accounts = List.copyOf(accounts);
+    for (PublicKey key :
+        Stream.concat(
+                keys.stream().map(SigningKey::publicKey), accounts.stream().map(Signatory::name))
+            .toList()) {
+      if (owners.find(key).isEmpty()) {
+        throw new MalformedException("key " + key.toText() + " is no owner of that account");
       }
     }
+    if (accounts.stream().anyMatch(it -> it.name().equals(owners.name()))) {
+      throw new MalformedException("an account cannot own itself. Give its owners' keys");
+    }
+  }
+
+  public Signatory(Owners owners, List<SigningKey> keys) {
+    this(owners, keys, List.of());
   }
 
   /** A key that signs for itself. */
@@ -27,14 +44,46 @@ public record Signatory(Owners owners, List<SigningKey> keys) {
     return new Signatory(Owners.first(key.publicKey()), List.of(key));
   }
 
+  /** An account and some of its owners, each a key or an account. */
+  public static Signatory of(Owners owners, List<Signatory> atHand) {
+    List<SigningKey> keys = new ArrayList<>();
+    List<Signatory> accounts = new ArrayList<>();
+    for (Signatory owner : atHand) {
+      if (owner.owners.version() == 0) {
+        keys.addAll(owner.keys);
+      } else {
+        accounts.add(owner);
+      }
+    }
+    return new Signatory(owners, keys, accounts);
+  }
+
   /** It stands for the account as a signer, and in purses. */
   public PublicKey name() {
     return owners.name();
   }
 
+  /** With those that sign in the place of an owner. */
+  public List<SigningKey> allKeys() {
+    return Stream.concat(keys.stream(), accounts.stream().flatMap(it -> it.allKeys().stream()))
+        .toList();
+  }
+
   /** Whether enough keys are at hand. */
   public boolean isComplete() {
-    return keys.stream().map(SigningKey::publicKey).distinct().count() >= owners.threshold();
+    return owners.keys().stream().filter(this::canSignAs).count() >= owners.threshold();
+  }
+
+  /** Whether the keys at hand are enough for one of its owners. */
+  public boolean canSignAs(Owner owner) {
+    return accountOf(owner)
+        .map(Signatory::isComplete)
+        .orElseGet(() -> keys.stream().anyMatch(it -> it.publicKey().equals(owner.key())));
+  }
+
+  /** Whether a key is an owner, or signs in the place of one. */
+  public boolean lists(PublicKey key) {
+    return owners.find(key).isPresent() || accounts.stream().anyMatch(it -> it.lists(key));
   }
 
   /**
@@ -42,16 +91,40 @@ public record Signatory(Owners owners, List<SigningKey> keys) {
    * then any.
    */
   public Intent approving(Intent intent, Collection<PublicKey> willing) {
-    return intent.approvedBy(
-        name(),
-        Stream.of(
-                keys.stream().map(SigningKey::publicKey),
-                willing.stream(),
-                owners.keys().stream().map(Owner::key))
-            .flatMap(it -> it)
-            .distinct()
-            .flatMap(key -> owners.find(key).stream())
-            .limit(owners.threshold())
-            .toList());
+    List<Owner> chosen = choose(willing);
+    return seating(intent.approvedBy(name(), chosen), chosen, willing);
+  }
+
+  /** Makes these the next owners of an intent's first signer. */
+  public Intent succeeding(Intent intent, Collection<PublicKey> willing) {
+    return seating(intent.changingTo(owners), owners.newcomers(), willing);
+  }
+
+  private List<Owner> choose(Collection<PublicKey> willing) {
+    return owners.keys().stream()
+        .sorted(
+            Comparator.comparing((Owner it) -> !canSignAs(it))
+                .thenComparing(it -> !isWilling(it, willing)))
+        .limit(owners.threshold())
+        .toList();
+  }
+
+  private boolean isWilling(Owner owner, Collection<PublicKey> willing) {
+    return willing.contains(owner.key())
+        || accountOf(owner)
+            .filter(it -> !it.allKeys().isEmpty() || willing.stream().anyMatch(it::lists))
+            .isPresent();
+  }
+
+  private Intent seating(Intent intent, List<Owner> approvers, Collection<PublicKey> willing) {
+    for (Signatory account : approvers.stream().flatMap(it -> accountOf(it).stream()).toList()) {
+      List<Owner> chosen = account.choose(willing);
+      intent = account.seating(intent.through(account.name(), chosen), chosen, willing);
+    }
+    return intent;
+  }
+
+  private Optional<Signatory> accountOf(Owner owner) {
+    return accounts.stream().filter(it -> it.name().equals(owner.key())).findFirst();
   }
 }

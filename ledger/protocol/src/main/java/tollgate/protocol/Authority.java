@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
 
 /**
  * Whether the keys that sign an intent may do so for its signers. Unlike {@link Authorized}, this
@@ -26,24 +27,52 @@ public final class Authority {
       if (found.isEmpty() && !intent.concernsOwners()) {
         continue;
       }
-      Owners owners = found.orElse(Owners.first(intent.signers().get(i)));
+      PublicKey name = intent.signers().get(i);
+      Owners owners = found.orElse(Owners.first(name));
       List<Owner> approvers = intent.approversOf(i);
-      for (Owner approver : approvers) {
-        if (!owners.keys().contains(approver)) {
-          return lack(address, "key " + approver.key().toText() + " does not sign for it now");
-        }
+      Optional<String> lack =
+          lackAmong(approvers, owners).or(() -> lackBehind(name, approvers, intent, replaced));
+      if (lack.isEmpty() && i == 0 && intent.change().isPresent()) {
+        Owners next = intent.change().get();
+        lack =
+            next.follow(owners)
+                ? lackBehind(name, next.newcomers(), intent, replaced)
+                : Optional.of("its owners are not those that this would replace");
       }
-      if (approvers.size() < owners.threshold()) {
-        return lack(address, owners.threshold() + " of its owners must sign");
-      }
-      if (i == 0 && intent.change().filter(next -> !next.follow(owners)).isPresent()) {
-        return lack(address, "its owners are not those that this would replace");
+      if (lack.isPresent()) {
+        return Optional.of("account " + TextForm.ADDRESS.format(address) + ": " + lack.get());
       }
     }
     return Optional.empty();
   }
 
-  private static Optional<String> lack(Hash address, String why) {
-    return Optional.of("account " + TextForm.ADDRESS.format(address) + ": " + why);
+  private static Optional<String> lackAmong(List<Owner> approvers, Owners owners) {
+    for (Owner approver : approvers) {
+      if (!owners.keys().contains(approver)) {
+        return Optional.of("key " + approver.key().toText() + " does not sign for it now");
+      }
+    }
+    return approvers.size() < owners.threshold()
+        ? Optional.of(owners.threshold() + " of its owners must sign")
+        : Optional.empty();
+  }
+
+  /** An owner is an account too, so a key that is replaced there is replaced everywhere. */
+  private static Optional<String> lackBehind(
+      PublicKey name,
+      List<Owner> approvers,
+      Intent intent,
+      Function<Hash, Optional<Owners>> replaced) {
+    for (Seat seat : intent.clauses().seatsBehind(name, approvers)) {
+      Owners first = Owners.first(seat.name());
+      Optional<String> lack =
+          lackAmong(seat.approvers(), replaced.apply(first.address()).orElse(first));
+      if (lack.isPresent()) {
+        return Optional.of(
+            "its owner %s has owners of its own, who sign in its place, and %s"
+                .formatted(seat.name().toText(), lack.get()));
+      }
+    }
+    return Optional.empty();
   }
 }

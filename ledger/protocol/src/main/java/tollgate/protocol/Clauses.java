@@ -1,5 +1,6 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,13 +18,18 @@ import tollgate.crypto.PublicKey;
  * @param approvers for each signer, the owners who sign for it, or none if it signs for itself.
  *     Empty if all do. They are inside the id, or a stranger's copy could shadow the real one
  * @param change the first signer's next owners
+ * @param seats who signs for those approvers and new owners whose own keys have been replaced. Each
+ *     counts only for those that are named before it, so none can rest on itself
  */
-public record Clauses(OptionalLong ceiling, List<List<Owner>> approvers, Optional<Owners> change) {
-  public static final Clauses NONE = new Clauses(OptionalLong.empty(), List.of(), Optional.empty());
+public record Clauses(
+    OptionalLong ceiling, List<List<Owner>> approvers, Optional<Owners> change, List<Seat> seats) {
+  public static final Clauses NONE =
+      new Clauses(OptionalLong.empty(), List.of(), Optional.empty(), List.of());
 
   private static final int CEILING = 1;
   private static final int APPROVERS = 2;
   private static final int CHANGE = 3;
+  private static final int SEATS = 4;
 
   public Clauses {
     Require.that(ceiling.orElse(0) >= 0, "a ceiling is not negative");
@@ -31,24 +37,36 @@ public record Clauses(OptionalLong ceiling, List<List<Owner>> approvers, Optiona
     Require.that(
         approvers.isEmpty() || approvers.stream().anyMatch(it -> !it.isEmpty()),
         "a list of approvers names at least one");
+    seats = List.copyOf(seats);
+    Require.count(seats, 0, Seat.COUNT_MAX, "replaced owners");
+    Require.that(
+        seats.isEmpty() || !approvers.isEmpty() || change.isPresent(), "a seat is an owner's");
+    for (Seat seat : seats) {
+      Require.that(
+          change.isEmpty()
+              || seat.approvers().stream().noneMatch(it -> it.key().equals(change.get().name())),
+          "an account cannot be owned through itself, or no one could sign for it");
+    }
   }
 
   static Clauses decode(Decoder in) {
     OptionalLong ceiling = OptionalLong.empty();
     List<List<Owner>> approvers = List.of();
     Optional<Owners> change = Optional.empty();
-    int count = in.natUpTo(CHANGE);
+    List<Seat> seats = List.of();
+    int count = in.natUpTo(SEATS);
     for (int i = 0, last = 0; i < count; i++) {
       int tag = in.u8();
-      Require.that(tag > last && tag <= CHANGE, "a clause is unknown, or out of order");
+      Require.that(tag > last && tag <= SEATS, "a clause is unknown, or out of order");
       last = tag;
       switch (tag) {
         case CEILING -> ceiling = OptionalLong.of(in.nat());
         case APPROVERS -> approvers = in.list(Intent.SIGNERS_MAX, Owner::decodeAll);
-        default -> change = Optional.of(Owners.decode(in));
+        case CHANGE -> change = Optional.of(Owners.decode(in));
+        default -> seats = in.list(Seat.COUNT_MAX, Seat::decode);
       }
     }
-    Clauses clauses = new Clauses(ceiling, approvers, change);
+    Clauses clauses = new Clauses(ceiling, approvers, change, seats);
     Require.that(count > 0 && count == clauses.count(), "a clause is empty");
     return clauses;
   }
@@ -56,7 +74,8 @@ public record Clauses(OptionalLong ceiling, List<List<Owner>> approvers, Optiona
   int count() {
     return (ceiling.isPresent() ? 1 : 0)
         + (approvers.isEmpty() ? 0 : 1)
-        + (change.isPresent() ? 1 : 0);
+        + (change.isPresent() ? 1 : 0)
+        + (seats.isEmpty() ? 0 : 1);
   }
 
   Encoder encode(Encoder out) {
@@ -66,6 +85,9 @@ public record Clauses(OptionalLong ceiling, List<List<Owner>> approvers, Optiona
       out.u8(APPROVERS).list(approvers, Owner::encodeAll);
     }
     change.ifPresent(next -> next.encode(out.u8(CHANGE)));
+    if (!seats.isEmpty()) {
+      out.u8(SEATS).list(seats, Seat::encode);
+    }
     return out;
   }
 
@@ -76,10 +98,42 @@ public record Clauses(OptionalLong ceiling, List<List<Owner>> approvers, Optiona
     }
     Set<PublicKey> keys = new LinkedHashSet<>();
     for (int i = 0; i < signers.size(); i++) {
-      approversOf(i, signers).forEach(owner -> keys.add(owner.key()));
+      keys.addAll(keysBehind(signers.get(i), approversOf(i, signers)));
     }
-    change.ifPresent(next -> keys.addAll(next.newcomers()));
+    change.ifPresent(next -> keys.addAll(keysBehind(next.name(), next.newcomers())));
     return List.copyOf(keys);
+  }
+
+  /** The keys that sign when these approve for an account. */
+  List<PublicKey> keysBehind(PublicKey name, List<Owner> approving) {
+    List<PublicKey> keys = new ArrayList<>();
+    if (approving.stream().anyMatch(it -> it.key().equals(name))) {
+      keys.add(name);
+    }
+    for (Seat seat : seatsBehind(name, approving)) {
+      if (seat.approvers().stream().anyMatch(it -> it.key().equals(seat.name()))) {
+        keys.add(seat.name());
+      }
+    }
+    return keys;
+  }
+
+  /** Every other account that such an approval rests on. One with no seat signs for itself. */
+  List<Seat> seatsBehind(PublicKey name, List<Owner> approving) {
+    List<Seat> reached = new ArrayList<>();
+    Set<PublicKey> open = new LinkedHashSet<>(othersAmong(approving, name));
+    for (Seat seat : seats) {
+      if (open.remove(seat.name())) {
+        reached.add(seat);
+        open.addAll(othersAmong(seat.approvers(), seat.name()));
+      }
+    }
+    open.forEach(key -> reached.add(Seat.ownedBy(key)));
+    return reached;
+  }
+
+  private static List<PublicKey> othersAmong(List<Owner> owners, PublicKey name) {
+    return owners.stream().map(Owner::key).filter(it -> !it.equals(name)).toList();
   }
 
   List<Owner> approversOf(int signer, List<PublicKey> signers) {

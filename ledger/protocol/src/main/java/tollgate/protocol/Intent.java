@@ -129,14 +129,15 @@ public record Intent(
   /** The signers for which a key's signature counts. */
   public List<PublicKey> signersBehind(PublicKey key) {
     return IntStream.range(0, signers.size())
-        .filter(i -> approversOf(i).stream().anyMatch(it -> it.key().equals(key)))
+        .filter(i -> clauses.keysBehind(signers.get(i), approversOf(i)).contains(key))
         .mapToObj(signers::get)
         .toList();
   }
 
   /** The same with a ceiling, and so with another id. Every clause needs rules 8. */
   public Intent withCeiling(long tokens) {
-    return with(new Clauses(OptionalLong.of(tokens), clauses.approvers(), change()));
+    return with(
+        new Clauses(OptionalLong.of(tokens), clauses.approvers(), change(), clauses.seats()));
   }
 
   /** The same, with some of a signer's owners signing for it. */
@@ -152,12 +153,22 @@ public record Intent(
                 ? Collections.nCopies(signers.size(), List.of())
                 : clauses.approvers());
     all.set(signers.indexOf(signer), sorted);
-    return with(new Clauses(ceiling(), all, change()));
+    return with(new Clauses(ceiling(), all, change(), clauses.seats()));
+  }
+
+  /**
+   * The same, with a replaced owner's own owners in its place. Add a seat after those that name it.
+   */
+  public Intent through(PublicKey owner, Collection<Owner> owners) {
+    List<Seat> seats = new ArrayList<>(clauses.seats());
+    seats.removeIf(it -> it.name().equals(owner));
+    seats.add(new Seat(owner, owners.stream().sorted(Comparator.comparing(Owner::key)).toList()));
+    return with(new Clauses(ceiling(), clauses.approvers(), change(), seats));
   }
 
   /** The same, replacing its first signer's owners. Its program must be the {@link EmptyBlock}. */
   public Intent changingTo(Owners next) {
-    return with(new Clauses(ceiling(), clauses.approvers(), Optional.of(next)));
+    return with(new Clauses(ceiling(), clauses.approvers(), Optional.of(next), clauses.seats()));
   }
 
   private Intent with(Clauses other) {

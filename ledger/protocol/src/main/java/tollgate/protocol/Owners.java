@@ -65,8 +65,8 @@ public record Owners(PublicKey name, long version, int threshold, List<Owner> ke
   }
 
   /** The keys that are new in this version. Each signs the change, so a slip locks no one out. */
-  public List<PublicKey> newcomers() {
-    return keys.stream().filter(it -> it.serial() == version).map(Owner::key).toList();
+  public List<Owner> newcomers() {
+    return keys.stream().filter(it -> it.serial() == version).toList();
   }
 
   /** Whether these can replace the present ones. */

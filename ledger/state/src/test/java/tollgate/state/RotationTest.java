@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
+import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Budget;
@@ -31,6 +33,7 @@ import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.OwnersProof;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Seat;
 
 /** An account keeps its address while its owners change. Each cut also runs on a restored copy. */
 class RotationTest {
@@ -79,6 +82,73 @@ class RotationTest {
     Owners locked = new Owners(FIRST.name(), 1, 1, List.of(new Owner(key(10).publicKey(), 0)));
     assertThat(dropped(exchange.cut(change(FIRST.keys(), locked))))
         .containsExactly(Dropped.Reason.UNAUTHORIZED);
+  }
+
+  @Test
+  void aKeyThatIsReplacedInItsOwnAccountIsReplacedInThoseThatListIt() {
+    Owners firm = to(FIRST, 1, 10);
+    exchange.cut(change(FIRST.keys(), firm));
+    Owners ann = to(Owners.first(key(10).publicKey()), 2, 11, 12);
+    replaceFirstKey(10, ann);
+    CheckedCut.Entry byOldKey = payment(firm.keys());
+    CheckedCut.Entry byBoth = through(payment(firm.keys()), new Seat(ann.name(), ann.keys()));
+    assertThat(
+            dropped(
+                exchange.cut(
+                    byOldKey,
+                    change(firm.keys(), to(firm, 1, 13)),
+                    through(payment(firm.keys()), new Seat(ann.name(), ann.keys().subList(0, 1))),
+                    through(
+                        payment(firm.keys()), new Seat(ann.name(), to(FIRST, 2, 13, 14).keys())),
+                    byBoth)))
+        .hasSize(4)
+        .containsOnly(Dropped.Reason.UNAUTHORIZED);
+    assertThat(exchange.fate(byBoth)).isEqualTo("EXECUTED");
+
+    Owners ben = to(Owners.first(key(11).publicKey()), 1, 13);
+    replaceFirstKey(11, ben);
+    CheckedCut.Entry stale = through(payment(firm.keys()), new Seat(ann.name(), ann.keys()));
+    CheckedCut.Entry deeper = through(stale, new Seat(ben.name(), ben.keys()));
+    assertThat(dropped(exchange.cut(stale, deeper))).containsExactly(Dropped.Reason.UNAUTHORIZED);
+    assertThat(exchange.fate(deeper)).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void aReplacedKeyJoinsOnlyByItsOwnersAndNeverInACircle() {
+    Owners ann = to(Owners.first(key(10).publicKey()), 1, USER, 11);
+    replaceFirstKey(10, ann);
+    CheckedCut.Entry byOldKey = change(FIRST.keys(), to(FIRST, 1, 10));
+    assertThat(dropped(exchange.cut(byOldKey))).containsExactly(Dropped.Reason.UNAUTHORIZED);
+    assertThatThrownBy(
+            () -> through(byOldKey, new Seat(ann.name(), List.of(new Owner(FIRST.name(), 1)))))
+        .hasMessageContaining("through itself");
+    CheckedCut.Entry joining =
+        through(byOldKey, new Seat(ann.name(), List.of(new Owner(key(11).publicKey(), 1))));
+    exchange.cut(joining);
+    assertThat(exchange.fate(joining)).isEqualTo("EXECUTED");
+    // The first key is still an owner of its own owner, and has been revoked all the same.
+    CheckedCut.Entry round =
+        through(
+            payment(to(FIRST, 1, 10).keys()),
+            new Seat(ann.name(), List.of(new Owner(FIRST.name(), 1))));
+    assertThat(dropped(exchange.cut(round))).containsExactly(Dropped.Reason.UNAUTHORIZED);
+  }
+
+  private void replaceFirstKey(int user, Owners next) {
+    exchange.cut(
+        exchange.deploy(
+            2,
+            Exchange.example("transfer.rho"),
+            Exchange.address(DevelopmentPurses.purse(user, 0)),
+            new Data.Int(200)));
+    CheckedCut.Entry plain = exchange.deploy(user, EmptyBlock.PROGRAM, it -> it);
+    CheckedCut.Entry change = signed(plain, intentOf(plain).changingTo(next));
+    exchange.cut(change);
+    assertThat(exchange.fate(change)).isEqualTo("EXECUTED");
+  }
+
+  private static CheckedCut.Entry through(CheckedCut.Entry entry, Seat seat) {
+    return signed(entry, intentOf(entry).through(seat.name(), seat.approvers()));
   }
 
   @Test

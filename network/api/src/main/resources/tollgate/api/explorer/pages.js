@@ -159,6 +159,7 @@ async function ownersCard(address) {
   return card(
     "Owners",
     el("p.note", `Its keys have been replaced. Any ${found.threshold} of these sign for it now.`),
+    el("p.note", "If one of them has itself been replaced, its own owners sign in its place."),
     table(["Key", "#Since change"], rows),
   );
 }

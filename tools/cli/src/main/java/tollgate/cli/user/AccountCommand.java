@@ -19,11 +19,9 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Signatory;
-import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
 import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Owners;
 import tollgate.schema.CertifiedOwners;
@@ -49,7 +47,7 @@ final class AccountCommand {
         required = true,
         paramLabel = "KEY",
         description =
-            "A key file, dev:N or a public key. Repeat it for each owner. Each new one must sign.")
+            "A key file, an account file, dev:N or a public key. Repeat it for each owner. Each new one must sign.")
     List<String> owners = List.of();
 
     @Option(
@@ -76,28 +74,32 @@ final class AccountCommand {
       List<PublicKey> next = new ArrayList<>();
       List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
       for (String owner : owners) {
-        next.add(
-            References.isPasted(owner)
-                ? References.publicKey(owner)
-                : References.key(owner).publicKey());
+        next.add(References.publicKey(owner));
       }
       try (Target target = signing.sending.open()) {
         signing.keys = Stream.concat(Stream.of(from), signing.keys.stream()).toList();
         Signing.Party party = signing.gather(Map.of());
         Signatory account = party.keys().getFirst();
         // Offline, the file's word is safe: a change of another version cannot run.
+        boolean isOnline = signing.out == null || target.isInReach();
+        Ownership ownership = new Ownership(target);
         Owners present =
-            signing.out == null || target.isInReach()
-                ? ownersOf(account.owners().address(), target)
+            isOnline
+                ? ownership
+                    .of(account.name())
                     .filter(it -> it.version() > account.owners().version())
                     .orElse(account.owners())
                 : account.owners();
         Owners after = present.replacedBy(threshold, next);
-        List<SigningKey> keys = new ArrayList<>();
-        for (String owner : atHand) {
-          keys.add(References.key(owner));
+        Signatory successor = Signatory.of(after, References.signatories(atHand));
+        if (isOnline) {
+          successor = ownership.followed(successor);
+          if (!Ownership.canSign(successor, List.of())) {
+            throw Failure.usage(
+                "those owners are themselves owned by this account, so no one could sign for it");
+          }
         }
-        party = party.replacingOwners(new Signatory(after, keys));
+        party = party.replacingOwners(successor);
         int exitCode =
             signing.finish(signing.draft(EmptyBlock.PROGRAM, party).build(), party, console);
         if (exitCode == OK && !signing.sending.isDryRun) {
@@ -126,7 +128,7 @@ final class AccountCommand {
     @Option(
         names = "--key",
         paramLabel = "KEY",
-        description = "With --save: an owner's key file that is here.")
+        description = "With --save: an owner's key file or account file that is here.")
     List<String> keys = List.of();
 
     @Mixin Target target;
@@ -136,10 +138,14 @@ final class AccountCommand {
       try (var _ = target) {
         Hash address = References.address(account);
         CertifiedOwners found = Session.await(target.session().client().owners(address, 0));
+        Ownership ownership = new Ownership(target);
+        Optional<Signatory> whole =
+            found.owners().isEmpty()
+                ? Optional.empty()
+                : Optional.of(ownership.followed(new Signatory(found.owners().get(), List.of())));
         List<String> lines = new ArrayList<>(List.of(TextForm.ADDRESS.format(address)));
         lines.addAll(
-            found
-                .owners()
+            whole
                 .map(it -> rows("signed for", it))
                 .orElse(
                     List.of(
@@ -155,8 +161,14 @@ final class AccountCommand {
                       () ->
                           Failure.usage("its key file still serves, so it needs no account file"));
           for (String key : keys) {
-            if (owners.find(References.key(key).publicKey()).isEmpty()) {
+            Signatory owner = References.signatory(key);
+            if (owners.find(owner.name()).isEmpty()) {
               throw Failure.usage(key + " is no owner of that account");
+            }
+            if (owner.owners().version() == 0
+                && !owner.name().equals(owners.name())
+                && ownership.of(owner.name()).isPresent()) {
+              throw Failure.usage(key + " has been replaced. Give the account file of its owners");
             }
           }
           AccountFile.create(save, owners, keys);
@@ -167,19 +179,20 @@ final class AccountCommand {
     }
   }
 
+  private static List<String> rows(String title, Signatory account) {
+    List<String> rows = new ArrayList<>(rows(title, account.owners()));
+    for (Signatory owner : account.accounts()) {
+      rows.add(row("replaced", owner.name().toText()));
+      rows.addAll(rows("in its place", owner));
+    }
+    return rows;
+  }
+
   static List<String> rows(String title, Owners owners) {
     return Stream.concat(
             Stream.of(
                 row(title, "by any %d of these keys, and no other".formatted(owners.threshold()))),
             owners.keys().stream().map(it -> row("", it.key().toText())))
         .toList();
-  }
-
-  /** Absent unless they have been replaced. */
-  static Optional<Owners> ownersOf(Hash address, Target target) throws IOException {
-    var client = target.session().client();
-    return Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
-        ? Optional.empty()
-        : Session.await(client.owners(address, 0)).owners();
   }
 }

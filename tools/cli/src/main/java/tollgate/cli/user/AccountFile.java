@@ -7,12 +7,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tollgate.cli.Failure;
 import tollgate.client.Signatory;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Seat;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.TextFile;
@@ -28,14 +29,15 @@ final class AccountFile {
   private AccountFile() {}
 
   /**
-   * {@code references} are key files or {@code dev:N}. A file's path is kept relative to this one.
+   * {@code references} are key files, account files or {@code dev:N}. A file's path is kept
+   * relative to this one.
    */
   static void create(Path file, Owners owners, List<String> references) throws IOException {
     Map<PublicKey, String> places = new HashMap<>();
     for (String reference : references) {
       Path folder = file.toAbsolutePath().resolve("..").normalize();
       places.put(
-          References.key(reference).publicKey(),
+          References.publicKey(reference),
           References.isDeveloper(reference)
               ? reference
               : folder.relativize(Path.of(reference).toAbsolutePath().normalize()).toString());
@@ -77,16 +79,27 @@ final class AccountFile {
 
   /** A key whose file is gone is not at hand, so that the other owners can go on. */
   static Signatory read(Path file) throws IOException {
+    return read(file, 0);
+  }
+
+  private static Signatory read(Path file, int depth) throws IOException {
+    if (depth > Seat.COUNT_MAX) {
+      throw Failure.usage(file + " leads through too many account files, or back to itself");
+    }
     Owners owners = ownersIn(file);
-    List<SigningKey> keys = new ArrayList<>();
+    List<Signatory> keys = new ArrayList<>();
     for (JsonValue owner : JsonValue.read(file, json -> json.get("owners").list(it -> it))) {
       String place = owner.find("keyFile").map(JsonValue::text).orElse(null);
       if (place != null && References.isDeveloper(place)) {
-        keys.add(References.key(place));
+        keys.add(References.signatory(place));
       } else if (place != null && Files.exists(file.resolveSibling(place))) {
-        keys.add(KeyFile.read(file.resolveSibling(place)));
+        Path found = file.resolveSibling(place);
+        keys.add(
+            References.isAccount(found.toString())
+                ? read(found, depth + 1)
+                : Signatory.of(KeyFile.read(found)));
       }
     }
-    return new Signatory(owners, keys);
+    return Signatory.of(owners, keys);
   }
 }

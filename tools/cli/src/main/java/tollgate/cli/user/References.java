@@ -3,6 +3,8 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -67,11 +69,19 @@ final class References {
         : Signatory.of(key(reference));
   }
 
+  static List<Signatory> signatories(List<String> references) throws IOException {
+    List<Signatory> all = new ArrayList<>();
+    for (String reference : references) {
+      all.add(signatory(reference));
+    }
+    return all;
+  }
+
   static boolean isDeveloper(String reference) {
     return DEVELOPER.matcher(reference).matches();
   }
 
-  private static boolean isAccount(String reference) throws IOException {
+  static boolean isAccount(String reference) throws IOException {
     return !isDeveloper(reference)
         && JsonValue.read(file(reference, KEY_HELP), json -> json.get("format").text())
             .equals(AccountFile.FORMAT);

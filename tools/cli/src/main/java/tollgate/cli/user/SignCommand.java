@@ -68,7 +68,7 @@ final class SignCommand implements Action {
       throws IOException {
     List<SigningKey> found = new ArrayList<>();
     for (String reference : references) {
-      List<SigningKey> all = References.signatory(reference).keys();
+      List<SigningKey> all = References.signatory(reference).allKeys();
       if (all.isEmpty()) {
         throw Failure.usage("none of the keys of " + reference + " is here");
       }

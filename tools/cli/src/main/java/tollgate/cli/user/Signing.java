@@ -97,7 +97,7 @@ final class Signing {
 
     List<SigningKey> allKeys() {
       return Stream.concat(keys.stream(), successor.stream())
-          .flatMap(it -> it.keys().stream())
+          .flatMap(it -> it.allKeys().stream())
           .toList();
     }
 
@@ -118,10 +118,12 @@ final class Signing {
 
     boolean awaitsSigners() {
       List<PublicKey> atHand = keys.stream().map(Signatory::name).toList();
-      List<PublicKey> newcomers = successor.map(it -> it.owners().newcomers()).orElse(List.of());
+
       return !atHand.containsAll(coSigners)
           || !keys.stream().allMatch(Signatory::isComplete)
-          || !allKeys().stream().map(SigningKey::publicKey).toList().containsAll(newcomers)
+          || successor
+              .filter(it -> !it.owners().newcomers().stream().allMatch(it::canSignAs))
+              .isPresent()
           || purses.values().stream().anyMatch(it -> it.policy().signersMissing(atHand) > 0);
     }
   }
@@ -190,16 +192,27 @@ final class Signing {
     Map<PublicKey, Signatory> accounts = new LinkedHashMap<>();
     party.keys().forEach(it -> accounts.putIfAbsent(it.name(), it));
     Intent intent = drafted.intent();
+    Ownership ownership = new Ownership(sending.target);
     for (PublicKey name : intent.signers()) {
-      if (!accounts.containsKey(name) && out != null && sending.target.isInReach()) {
-        AccountCommand.ownersOf(Purse.of(name).address(), sending.target)
-            .ifPresent(it -> accounts.put(name, new Signatory(it, List.of())));
+      Signatory atHand = accounts.get(name);
+      if (out == null
+          || (atHand != null && atHand.owners().version() == 0)
+          || !sending.target.isInReach()) {
+        continue;
+      }
+      Optional<Signatory> account =
+          atHand != null
+              ? Optional.of(atHand)
+              : ownership.of(name).map(it -> new Signatory(it, List.of()));
+      if (account.isPresent()) {
+        accounts.put(name, ownership.followed(account.get()));
       }
     }
     List<PublicKey> willing = new ArrayList<>();
     for (String approver : approvers) {
       PublicKey key = References.publicKey(approver);
-      if (accounts.values().stream().allMatch(it -> it.owners().find(key).isEmpty())) {
+      if (Stream.concat(accounts.values().stream(), party.successor().stream())
+          .noneMatch(it -> it.lists(key))) {
         throw Failure.usage(approver + " is no owner of an account that signs this");
       }
       willing.add(key);
@@ -208,7 +221,7 @@ final class Signing {
       intent = account.approving(intent, willing);
     }
     if (party.successor().isPresent()) {
-      intent = intent.changingTo(party.successor().get().owners());
+      intent = party.successor().get().succeeding(intent, willing);
     }
     return Deployment.unsigned(intent).withProgram(drafted.programBytes().orElseThrow());
   }

@@ -46,13 +46,35 @@ class AccountsTest {
   @Test
   void theManualsAccountOutlivesItsKeys() throws IOException {
     desk.follow("accounts.md");
-    // The old account file must now fall back on Ben's key, and the new one on Cy's.
+    // The old account file must now fall back on Ben's key.
     Files.delete(folder.resolve("ann.key"));
     for (String revoked : List.of("firm.key", "firm.account")) {
       assertThat(desk.run("transfer 1 --to dev:1 --json --from " + revoked).out())
           .contains("not-authorized");
     }
-    must("transfer 1 --to dev:1 --from next.account");
+    must("transfer 1 --to dev:1 --from mine.account");
+  }
+
+  @Test
+  void anOwnerWhoReplacesTheirKeyKeepsTheirPlace() throws IOException {
+    must("account owners --from dev:30 --owner dev:31 --save shop.account");
+    desk.awaitLaggards();
+    assertThat(
+            desk.run("account owners --from dev:31 --owner shop.account --save no.account").err())
+        .contains("no one could sign");
+    must("account owners --from dev:31 --owner dev:32 --save keeper.account");
+    desk.awaitLaggards();
+    assertThat(desk.run("transfer 1 --to dev:1 --json --from shop.account").out())
+        .contains("not-authorized");
+    must("transfer 1 --to dev:1 --from shop.account --out shop.json");
+    must("sign shop.json --key keeper.account --allow-draws");
+    must("submit shop.json");
+    assertThat(must("account show dev:30 --key keeper.account --save shop2.account").out())
+        .contains(DevelopmentPurses.key(32).publicKey().toText());
+    must("transfer 1 --to dev:1 --from shop2.account");
+    must("account owners --from dev:33 --owner shop2.account --save branch.account");
+    desk.awaitLaggards();
+    must("transfer 1 --to dev:1 --from branch.account");
   }
 
   @Test

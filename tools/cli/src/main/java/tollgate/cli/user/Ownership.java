@@ -1,0 +1,77 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tollgate.client.Signatory;
+import tollgate.client.ValidatorApi;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Owner;
+import tollgate.protocol.Owners;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Seat;
+import tollgate.schema.CertifiedOwners;
+
+/** What the network says of accounts' owners, and of the owners of those. */
+final class Ownership {
+  private final Target target;
+  private final Map<PublicKey, Optional<Owners>> known = new HashMap<>();
+
+  /** Owners can fan out without end, and a deployment has room for only a few. */
+  private int visitsLeft = Seat.COUNT_MAX * Owners.KEYS_MAX;
+
+  Ownership(Target target) {
+    this.target = target;
+  }
+
+  /** Absent unless they have been replaced. */
+  Optional<Owners> of(PublicKey name) throws IOException {
+    Optional<Owners> owners = known.get(name);
+    if (owners == null) {
+      var client = target.session().client();
+      owners =
+          Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
+              ? Optional.empty()
+              : Session.await(client.owners(Purse.of(name).address(), 0)).owners();
+      known.put(name, owners);
+    }
+    return owners;
+  }
+
+  /** The same account, with the present owners behind each of its replaced keys. */
+  Signatory followed(Signatory account) throws IOException {
+    return followed(account.owners(), account, List.of());
+  }
+
+  private Signatory followed(Owners owners, Signatory root, List<PublicKey> above)
+      throws IOException {
+    List<PublicKey> path = new ArrayList<>(above);
+    path.add(owners.name());
+    List<Signatory> parts = new ArrayList<>();
+    for (Owner owner : owners.keys()) {
+      Optional<Owners> behind = path.contains(owner.key()) ? Optional.empty() : of(owner.key());
+      if (behind.isPresent() && visitsLeft-- > 0) {
+        parts.add(followed(behind.get(), root, path));
+      } else if (!above.contains(owner.key())) {
+        root.allKeys().stream()
+            .filter(it -> it.publicKey().equals(owner.key()))
+            .findAny()
+            .ifPresent(it -> parts.add(Signatory.of(it)));
+      }
+    }
+    return Signatory.of(owners, parts);
+  }
+
+  /** Whether enough of a {@link #followed} account's owners lead to keys, and not back to it. */
+  static boolean canSign(Signatory account, List<PublicKey> above) {
+    List<PublicKey> path = new ArrayList<>(above);
+    path.add(account.name());
+    long lost =
+        account.owners().keys().stream().filter(it -> above.contains(it.key())).count()
+            + account.accounts().stream().filter(it -> !canSign(it, path)).count();
+    return account.owners().keys().size() - lost >= account.owners().threshold();
+  }
+}
