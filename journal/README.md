@@ -14,6 +14,7 @@
 - [A total is bounded only if it follows its pot](totals-follow-their-pots.md)
 - [Prices that strangers set](strangers-prices.md)
 - [A failed check stops the sending](checks-stop-the-sending.md)
+- [Named states, and services that gain columns and partners](services-that-grow.md)
 - [The language of services](services-language.md)
 - [The proof of a service](services-proof.md)
 - [A timer's `else` runs at once, or its source is refused](timers-and-the-end.md)

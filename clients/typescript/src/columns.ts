@@ -8,13 +8,13 @@ const STEPS_MAX = 100_000;
 
 /** The names of a type's columns at any depth, in the order in which a source writes them. */
 export function namesIn(shape: Shape): string[] {
-  if (typeof shape === "string") return [];
+  if (typeof shape === "string" || "oneOf" in shape) return [];
   if ("list" in shape) return namesIn(shape.list);
   return shape.flatMap(([name, part]) => [name, ...namesIn(part)]).filter((name) => name !== "");
 }
 
 function columnsIn(shape: Shape): Shape[] {
-  if (typeof shape === "string") return [];
+  if (typeof shape === "string" || "oneOf" in shape) return [];
   if ("list" in shape) return columnsIn(shape.list);
   return shape.flatMap(([, part]) => [part, ...columnsIn(part)]);
 }

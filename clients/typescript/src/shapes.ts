@@ -10,7 +10,14 @@ const WIDE_BITS = 256;
 const WIDE_BYTES = WIDE_BITS / 8;
 
 /** A type that has no parts is spelt as in the source, such as `String<64>`. */
-export type Shape = string | { readonly list: Shape; readonly max: number } | Columns;
+export type Shape =
+  | string
+  | { readonly oneOf: readonly string[] }
+  | { readonly list: Shape; readonly max: number }
+  | Columns;
+
+/** An enumeration's member is kept as its name. */
+const MEMBER = "String<24>";
 
 /** A tuple, or a method's parameters. A column with no name has an empty one. */
 export type Columns = readonly Column[];
@@ -34,15 +41,17 @@ type KindOf<S> = (S extends `${infer K}<${string}>` ? K : S) & Kind;
 /** A tuple is an object if all its columns have names, and otherwise an array. `()` is null. */
 type Value<S, Payee> = S extends string
   ? Scalars<Payee>[KindOf<S>]
-  : S extends { readonly list: infer Item }
-    ? readonly Value<Item, Payee>[]
-    : S extends readonly []
-      ? null
-      : S extends Columns
-        ? "" extends S[number][0]
-          ? { readonly [I in keyof S]: S[I] extends Column ? Value<S[I][1], Payee> : never }
-          : { readonly [C in S[number] as C[0]]: Value<C[1], Payee> }
-        : never;
+  : S extends { readonly oneOf: readonly (infer Member)[] }
+    ? Member
+    : S extends { readonly list: infer Item }
+      ? readonly Value<Item, Payee>[]
+      : S extends readonly []
+        ? null
+        : S extends Columns
+          ? "" extends S[number][0]
+            ? { readonly [I in keyof S]: S[I] extends Column ? Value<S[I][1], Payee> : never }
+            : { readonly [C in S[number] as C[0]]: Value<C[1], Payee> }
+          : never;
 
 /** What may be given for a shape. */
 export type Input<S> = Value<S, Address | Purse>;
@@ -135,6 +144,7 @@ const isNamed = (columns: Columns) => columns.every(([name]) => name !== "");
 /** As the API spells it, which is without the columns' names. */
 export function spell(shape: Shape): string {
   if (typeof shape === "string") return shape;
+  if ("oneOf" in shape) return MEMBER;
   if ("list" in shape) return `List<${spell(shape.list)}, ${shape.max}>`;
   return `(${shape.map(([, part]) => spell(part)).join(", ")})`;
 }
@@ -146,6 +156,11 @@ export function toData(shape: Shape, value: unknown, path: string): Data {
     const data = scalar.toData(value, bound);
     demand(data !== undefined, `${path} has the type ${shape}, so it must be ${scalar.wanted}`);
     return data;
+  }
+  if ("oneOf" in shape) {
+    const isMember = typeof value === "string" && shape.oneOf.includes(value);
+    demand(isMember, `${path} must be one of ${shape.oneOf.join(", ")}`);
+    return value;
   }
   if ("list" in shape) {
     demand(
@@ -174,7 +189,7 @@ export function toFields(columns: Columns, value: unknown, path: string): Data[]
 
 /** The fields of a {@link Prefix}. */
 export function toPrefix(key: Shape, value: unknown, path: string): Data[] {
-  if (typeof key === "string" || "list" in key || key.length === 0)
+  if (typeof key === "string" || !("length" in key) || key.length === 0)
     return [toData(key, value, path)];
   return toFields(key.slice(0, entriesOf(value, path).size), value, path);
 }
@@ -192,6 +207,11 @@ export function fromData(shape: Shape, data: Data | undefined): unknown {
 
 function read(shape: Shape, data: Data): unknown {
   if (typeof shape === "string") return scalarOf(shape)[0].fromData(data);
+  if ("oneOf" in shape) {
+    const isKnown = typeof data === "string" && shape.oneOf.includes(data);
+    demand(isKnown, `the service gave a member that these bindings lack: write them again`);
+    return data;
+  }
   if ("list" in shape)
     return Array.isArray(data) ? data.map((item: Data) => fromData(shape.list, item)) : undefined;
   if (!(data instanceof Object && "tuple" in data) || data.tuple.length !== shape.length)

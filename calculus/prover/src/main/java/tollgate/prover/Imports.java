@@ -8,6 +8,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AddedImports;
 import tollgate.prover.flow.Sorts;
 
 /**
@@ -20,6 +21,7 @@ import tollgate.prover.flow.Sorts;
  * @param openNames the shapes in use on a literal name such as {@code @"x"}. Other arities are free
  * @param registry the type of the name that is registered under a URI
  * @param everyProgram all that have run, on a ledger that is small enough to tell
+ * @param pins the service that an import means, if an upgrade adds it
  */
 public record Imports(
     Function<String, Optional<String>> sources,
@@ -27,7 +29,8 @@ public record Imports(
     Function<ImportSpec, Optional<VerifiedProgram>> publishers,
     Function<Data, Optional<ChannelType>> openNames,
     Function<Data.Uri, Optional<ChannelType>> registry,
-    Optional<List<VerifiedProgram>> everyProgram)
+    Optional<List<VerifiedProgram>> everyProgram,
+    Function<ImportSpec, Optional<AddedImports.Pin>> pins)
     implements Sorts.Settled {
   public static final Imports NONE =
       new Imports(
@@ -36,34 +39,40 @@ public record Imports(
           _ -> Optional.empty(),
           _ -> Optional.empty(),
           _ -> Optional.empty(),
-          Optional.empty());
+          Optional.empty(),
+          _ -> Optional.empty());
 
   public static Imports fromSources(Function<String, String> read) {
     return NONE.withSources(file -> Optional.of(read.apply(file)));
   }
 
   public Imports withSources(Function<String, Optional<String>> read) {
-    return new Imports(read, lookup, publishers, openNames, registry, everyProgram);
+    return new Imports(read, lookup, publishers, openNames, registry, everyProgram, pins);
   }
 
   public Imports orLookup(Function<ImportSpec, Optional<ChannelType>> inLedger) {
-    return new Imports(sources, inLedger, publishers, openNames, registry, everyProgram);
+    return new Imports(sources, inLedger, publishers, openNames, registry, everyProgram, pins);
   }
 
   public Imports withPublishers(Function<ImportSpec, Optional<VerifiedProgram>> inLedger) {
-    return new Imports(sources, lookup, inLedger, openNames, registry, everyProgram);
+    return new Imports(sources, lookup, inLedger, openNames, registry, everyProgram, pins);
   }
 
   public Imports withOpenNames(Function<Data, Optional<ChannelType>> inLedger) {
-    return new Imports(sources, lookup, publishers, inLedger, registry, everyProgram);
+    return new Imports(sources, lookup, publishers, inLedger, registry, everyProgram, pins);
   }
 
   public Imports withRegistry(Function<Data.Uri, Optional<ChannelType>> inLedger) {
-    return new Imports(sources, lookup, publishers, openNames, inLedger, everyProgram);
+    return new Imports(sources, lookup, publishers, openNames, inLedger, everyProgram, pins);
   }
 
   public Imports withEveryProgram(List<VerifiedProgram> inLedger) {
-    return new Imports(sources, lookup, publishers, openNames, registry, Optional.of(inLedger));
+    return new Imports(
+        sources, lookup, publishers, openNames, registry, Optional.of(inLedger), pins);
+  }
+
+  public Imports withPins(Function<ImportSpec, Optional<AddedImports.Pin>> inLedger) {
+    return new Imports(sources, lookup, publishers, openNames, registry, everyProgram, inLedger);
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class Inspection {
       Program program, String source, Function<String, Program> imported) {
     Direct direct = program.direct();
     Type type = direct == null ? Type.UNIT : direct.entry().signature().result();
-    if (type.parts().isEmpty()) {
+    if (type.parts().isEmpty() && type.kind() != Type.Kind.TEXT) {
       return Outline.Named.of(type);
     }
     ServiceImport.Resolver resolver =

@@ -20,6 +20,7 @@ import tollgate.kernel.Program;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AddedImports;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Routine;
@@ -58,31 +59,31 @@ final class ServiceProver implements ServiceImport.Resolver {
   }
 
   Attempt prove(String text) {
-    return attempt(ServiceCompiler.compile(text, this), text, List.of());
+    return attempt(ServiceCompiler.compile(text, this), List.of());
   }
 
   Attempt proveUpgrade(String text, List<Program> earlier) {
-    return attempt(ServiceCompiler.compileUpgrade(text, this, earlier), text, earlier);
+    return attempt(ServiceCompiler.compileUpgrade(text, this, earlier), earlier);
   }
 
   /** An import's timers are not judged here, so that its users can still get their money out. */
-  private Attempt attempt(Compilation compilation, String text, List<Program> earlier) {
+  private Attempt attempt(Compilation compilation, List<Program> earlier) {
     return switch (compilation) {
       case Compilation.Failed failed -> unproved(failed.errors());
       case Compilation.Compiled compiled -> {
         List<Diagnostic> dropped = DroppedTimers.in(compiled.program(), earlier);
-        yield dropped.isEmpty() ? checked(compiled, text) : unproved(dropped);
+        yield dropped.isEmpty() ? checked(compiled) : unproved(dropped);
       }
     };
   }
 
-  private Attempt checked(Compilation.Compiled compiled, String text) {
+  private Attempt checked(Compilation.Compiled compiled) {
     Direct code = Objects.requireNonNull(compiled.program().direct());
     List<Diagnostic> shortfalls = options.allowsFaults() ? List.of() : Shortfalls.in(code);
     if (!shortfalls.isEmpty()) {
       return unproved(shortfalls);
     }
-    return switch (Checker.check(options.encode(compiled.program(), text))) {
+    return switch (Checker.check(options.encode(compiled.program(), compiled.source()))) {
       case VerifiedProgram program ->
           new Proof(
               program,
@@ -171,6 +172,11 @@ final class ServiceProver implements ServiceImport.Resolver {
     }
   }
 
+  @Override
+  public Optional<AddedImports.Pin> pin(ServiceImport wanted) {
+    return options.imports().pins().apply(spec(wanted));
+  }
+
   /** A path starts from the folder of the file that has it. */
   private String fromFirstFile(String path) {
     String importer = reading.isEmpty() || path.startsWith("/") ? "" : reading.getLast();
@@ -230,7 +236,7 @@ final class ServiceProver implements ServiceImport.Resolver {
         || files.size() > PATHS_MAX) {
       throw new ServiceImport.NotFoundException(
           "the imports go round in a circle, or too deep: " + reading,
-          "A service can call only older ones.");
+          "No service can call one that leads back to it.");
     }
     Compilation known = files.get(file);
     if (known == null) {

@@ -90,7 +90,15 @@ final class Branches {
     Fallback fallback = new Fallback(body, node.fallback());
     int rejections = body.errors.rejections();
     Optional<Value> value =
-        body.errors.attempt(() -> body.expressions.fallible(node.attempt(), fallback));
+        body.errors.attempt(
+            () -> {
+              Value tried =
+                  body.expressions.tested(
+                      body.expressions.fallible(node.attempt(), fallback), node);
+              return tried.type().isOption() && !fallback.isTaken()
+                  ? Optionals.orElse(tried, node, fallback)
+                  : tried;
+            });
     if (body.errors.rejections() == rejections && !fallback.isTaken()) {
       throw Rejected.invalid(
           node.at(),

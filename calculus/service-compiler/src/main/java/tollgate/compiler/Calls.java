@@ -1,6 +1,7 @@
 package tollgate.compiler;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.service.Term;
@@ -94,14 +95,16 @@ final class Calls {
           "`" + service.source().name() + "` is imported as a plain name, which has no methods",
           "Send on it with `name!(...)`. For a service, write `import service`.");
     }
-    MethodType method = service.offers().methods.get(call.name());
-    if (method == null) {
+    MethodType offered = service.offers().methods.get(call.name());
+    if (offered == null) {
       throw Rejected.of(
           "unbound-variable",
           call.at(),
           "`%s` has no public method or view `%s`".formatted(service.source().name(), call.name()),
           "It has " + service.offers().methods.keySet() + ".");
     }
+    MethodType method =
+        offered.with(it -> SharedNames.inOwnTerms(it, service.source().name(), body.globals.types));
     Speaker speaker = call.speaker() == null ? body.speaker : Speaker.of(body, call.speaker());
     if (!method.signature().isView()) {
       if (speaker.purse() == Term.Invoke.NO_PURSE && !body.globals.isService) {
@@ -115,7 +118,7 @@ final class Calls {
       body.globals.deadlines.dealWith(service.source().name());
     }
     body.effects.mayAbort(call, "a call of another service");
-    List<Value> given = values(call, method);
+    List<Value> given = values(call, method, body.expressions::argument);
     given.forEach(it -> body.globals.wayOut.paySelf(call.at(), it.type()));
     body.globals.wayOut.paySelf(call.at(), method.result());
     List<Term> arguments = given.stream().map(Value::term).toList();
@@ -131,16 +134,17 @@ final class Calls {
   }
 
   List<Term> arguments(Node.Call call, MethodType method) {
-    return values(call, method).stream().map(Value::term).toList();
+    return values(call, method, body.expressions::expect).stream().map(Value::term).toList();
   }
 
-  private List<Value> values(Node.Call call, MethodType method) {
+  private List<Value> values(
+      Node.Call call, MethodType method, BiFunction<Node, SourceType, Value> compile) {
     int count = method.parameters().size();
     if (call.arguments().size() != count) {
       throw wrongCount(call, method.toString());
     }
     return IntStream.range(0, count)
-        .mapToObj(i -> body.expressions.expect(call.arguments().get(i), method.parameters().get(i)))
+        .mapToObj(i -> compile.apply(call.arguments().get(i), method.parameters().get(i)))
         .toList();
   }
 

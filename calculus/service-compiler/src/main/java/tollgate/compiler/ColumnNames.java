@@ -42,7 +42,27 @@ final class ColumnNames {
 
   /** The same for a type's next version, which also drops no name: a third could then move it. */
   static Optional<String> change(SourceType declared, SourceType next) {
-    return difference(declared, next, (was, now) -> !was.isEmpty() && !was.equals(now));
+    return difference(declared, next, (was, now) -> !was.isEmpty() && !was.equals(now))
+        .or(() -> lostMeaning(declared, next));
+  }
+
+  /** What is stored must still be a member, and what was any text must not pass for one. */
+  private static Optional<String> lostMeaning(SourceType was, SourceType now) {
+    if (was.meaning() instanceof Meaning.Enumeration before
+        && now.meaning() instanceof Meaning.Enumeration after
+        && before.name().equals(after.name())) {
+      return before.members().stream()
+          .filter(it -> !after.members().contains(it))
+          .findFirst()
+          .map(it -> "`%s` has lost its member `%s`".formatted(after.path(), it));
+    }
+    if (!was.meaning().equals(now.meaning())) {
+      return Optional.of(now + " stands in the place of " + was);
+    }
+    return IntStream.range(0, Math.min(was.parts().size(), now.parts().size()))
+        .mapToObj(i -> lostMeaning(was.parts().get(i), now.parts().get(i)))
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private static Optional<String> difference(

@@ -9,8 +9,10 @@ public sealed interface Compilation {
    * A priced program without its source, for the checker.
    *
    * @param offers none of its methods, if it is a block
+   * @param source the text to carry: the given one, with what it takes from its imports
    */
-  record Compiled(Program program, List<ServiceImport> imports, ServiceInterface offers)
+  record Compiled(
+      Program program, List<ServiceImport> imports, ServiceInterface offers, String source)
       implements Compilation {}
 
   /** One or more errors, in the order of the text. */

@@ -1,5 +1,8 @@
 package tollgate.compiler;
 
+import static java.util.Comparator.comparing;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +13,13 @@ import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Program;
 import tollgate.kernel.Shape;
+import tollgate.kernel.service.AddedImports;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
+import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node;
 import tollgate.syntax.service.Node.Name;
@@ -37,13 +43,19 @@ final class Declarations {
 
   /** Each may use the parameters, constants and types before it, and the rest may use them all. */
   void enter(List<Declaration> all) {
-    for (Declaration each : all) {
+    for (Declaration each : all.stream().sorted(comparing(it -> !isCopy(it))).toList()) {
       switch (each) {
         case Declaration.Parameter it -> globals.declare(it.name(), () -> parameter(it));
         case Declaration.Purse it -> globals.declare(it.name(), () -> purse(it.name()));
         case Declaration.Constant it -> globals.declare(it.name(), () -> constant(it));
         case Declaration.Asset it -> globals.declare(it.name(), () -> Assets.declare(it, globals));
-        case Declaration.Alias it -> globals.declare(it.name(), () -> globals.types.define(it));
+        case Declaration.Alias it ->
+            globals.declare(
+                it.name(),
+                () -> globals.types.define(it.name(), () -> globals.types.resolve(it.type())));
+        case Declaration.Enumeration it ->
+            globals.declare(
+                it.name(), () -> globals.types.define(it.name(), () -> Enumerations.typeOf(it)));
         default -> {}
       }
     }
@@ -58,6 +70,16 @@ final class Declarations {
         default -> {}
       }
     }
+  }
+
+  /** Those stand last in the text, and are entered first. */
+  private static boolean isCopy(Declaration declared) {
+    return switch (declared) {
+      case Declaration.Constant it -> SharedNames.isCopy(it.name().text());
+      case Declaration.Alias it -> SharedNames.isCopy(it.name().text());
+      case Declaration.Enumeration it -> SharedNames.isCopy(it.name().text());
+      default -> false;
+    };
   }
 
   private void parameter(Declaration.Parameter parameter) {
@@ -186,6 +208,40 @@ final class Declarations {
     }
   }
 
+  /** Puts in an upgrade's code the pins of the imports that it, or one before it, has added. */
+  void keepPins(Program last, Position at) {
+    List<AddedImports.Pin> pins = new ArrayList<>(AddedImports.in(last));
+    for (ImportedService each : globals.imports.values()) {
+      if (each.index() >= last.header().imports().size()) {
+        pins.add(pinOf(each));
+      }
+    }
+    if (!pins.isEmpty()) {
+      globals.methods.supply(AddedImports.view(Terms.at(at), pins), at);
+    }
+  }
+
+  private AddedImports.Pin pinOf(ImportedService added) {
+    String name = added.source().name();
+    Position at = globals.placeOf(name);
+    if (added.plain() != null) {
+      throw Rejected.of(
+          "unfit-upgrade",
+          at,
+          "an upgrade can add only imports of services, after the old imports",
+          "Send to the plain name from a new service, and import that.");
+    }
+    return resolver
+        .pin(added.source())
+        .orElseThrow(
+            () ->
+                Rejected.of(
+                    "unknown-import",
+                    at,
+                    "the new import `" + name + "` is not published, so it cannot be pinned",
+                    "Deploy it first. If it is another's, add `--import " + name + "=PUBLISHER`."));
+  }
+
   /** A call of an unknown service has been refused as one of a method that it lacks. */
   void reportUnknownImports() {
     boolean hasErrors = globals.errors.rejections() > 0;
@@ -233,7 +289,13 @@ final class Declarations {
           "the cells together can take over " + ServiceLimits.FIELDS_BYTES_MAX + " bytes",
           "Keep long lists in a table.");
     }
-    if (cell.first() == null && type.hasBlankAddress()) {
+    SourceType blank = cell.first() == null ? type.partWithNoBlank().orElse(null) : null;
+    if (blank != null && blank.meaning() instanceof Meaning.Enumeration it) {
+      throw Rejected.invalid(
+          name.at(),
+          "`" + name.text() + "` would start as no member of " + it.path(),
+          "Give it a first value, such as `= " + it.path() + "." + it.members().getFirst() + "`.");
+    } else if (blank != null) {
       throw Rejected.invalid(
           name.at(),
           "`" + name.text() + "` would start as an address that no one owns",
@@ -259,7 +321,7 @@ final class Declarations {
     if (key.has(Kind.STACK) || key.has(Kind.LIST)) {
       throw Rejected.type(
           table.key().at(),
-          "a key cannot hold a list or a stack",
+          "a key cannot hold a list, an optional value or a stack",
           "Put that in the row, after the `->`.");
     }
     globals.tables.put(

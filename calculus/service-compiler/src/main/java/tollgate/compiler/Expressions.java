@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
@@ -28,17 +29,26 @@ final class Expressions {
     return switch (node) {
       case Node.Numeral it -> Value.of(it.value(), it.at());
       case Node.Bool it -> Value.of(it.value());
+      case Node.Text it when hint != null && hint.meaning() instanceof Meaning.Enumeration of -> {
+        of.require(it.value(), it.at());
+        yield new Value(Value.of(it.value()).term(), hint);
+      }
       case Node.Text it ->
           hint != null && hint.is(Kind.ADDRESS) && TextForm.resembles(it.value())
               ? Builtins.decoded("toAddress", it)
               : Value.of(it.value());
       case Node.Tuple it -> tuple(it, hint);
       case Node.ListOf it -> list(it, hint != null && hint.is(Kind.LIST) ? hint.item() : null);
+      case Name it when it.text().equals(Optionals.NONE) && !body.variables.has(it) ->
+          Optionals.none(it, hint);
+      case Node.Call it when isSome(it) -> Optionals.some(body, it, hint);
       case Name it -> body.variables.read(it);
       case Node.Column it -> body.variables.column(it);
       case Node.Unary it -> new Operators(body).unary(it);
-      case Node.Binary _, Node.Index _, Node.Call _, Node.Timer _, Node.Send _ ->
-          fallible(node, new Fallback(body, null));
+      case Node.Binary _, Node.Index _, Node.Call _, Node.Timer _, Node.Send _ -> {
+        Value value = fallible(node, new Fallback(body, null));
+        yield use.isWanted() ? tested(value, node) : value;
+      }
       case Node.Else it -> body.branches.attempt(it);
       case Node.If it -> body.branches.conditional(it, use);
       case Node.Each it -> body.branches.loop(it, use);
@@ -56,6 +66,22 @@ final class Expressions {
               "Use it in a table's `first`, `takeFirst` or `rows`.");
       case Node.Broken _ -> throw Rejected.silently();
     };
+  }
+
+  private boolean isSome(Node.Call call) {
+    return call.name().equals(Optionals.SOME)
+        && call.receiver() == null
+        && call.asset() == null
+        && call.speaker() == null
+        && !body.globals.methods.declared.containsKey(Optionals.SOME);
+  }
+
+  /** A stack that a block is given goes to its speaker, and the rest of that result is dropped. */
+  Value tested(Value value, Node at) {
+    boolean isKept = body.globals.isService || !value.type().has(Kind.STACK);
+    return value.term() instanceof Term.Invoke && value.type().hasEnumeration() && isKept
+        ? new Enumerations(body, at).tested(value)
+        : value;
   }
 
   Value fallible(Node node, Fallback fallback) {
@@ -107,7 +133,18 @@ final class Expressions {
 
   /** For a use that aborts unless the value fits. */
   Value expect(Node node, SourceType type) {
-    Value value = matching(node, type);
+    return fitting(matching(node, type), node, type);
+  }
+
+  /**
+   * The same for an import's argument, which the import tests. It may be a plain text or list, and
+   * the import's source may not be known.
+   */
+  Value argument(Node node, SourceType type) {
+    return fitting(matching(node, type, found -> found.seenAs(type)), node, type);
+  }
+
+  private Value fitting(Value value, Node node, SourceType type) {
     body.globals.keep(type, value.type(), node.at());
     if (!type.hasRoomFor(value.type())) {
       body.effects.mayAbort(
@@ -132,10 +169,14 @@ final class Expressions {
 
   /** Reports any error, and then gives a stand-in, so that the operands beside it are checked. */
   Value matching(Node node, SourceType type) {
+    return matching(node, type, UnaryOperator.identity());
+  }
+
+  private Value matching(Node node, SourceType type, UnaryOperator<SourceType> seen) {
     var moved = body.frame.moves.snapshot();
     try {
       Value value = value(node, type);
-      requireMatch(value.type(), type, node.at());
+      requireMatch(seen.apply(value.type()), type, node.at());
       requireLiteralsFit(value.term(), type, node.at());
       return value;
     } catch (Rejected rejected) {
@@ -175,6 +216,15 @@ final class Expressions {
       return "A number holds no tokens. They come from a `Stack` parameter, from `stack.split(n)`, or from a row that you `take`: `get` only counts them.";
     } else if (found.has(Kind.STACK) && found.counted().matches(wanted)) {
       return "For a stack's amount, write `count(stack)`.";
+    }
+    if (wanted.isOption() && found.matches(wanted.item())) {
+      return "Write `some(value)`, or `none`.";
+    } else if (found.isOption() && found.item().matches(wanted)) {
+      return "It may be absent, so follow it with `else` and a value, `return` or `abort \"why\"`.";
+    } else if (wanted.meaning() instanceof Meaning.Enumeration it) {
+      return "Give a member, such as `" + it.path() + "." + it.members().getFirst() + "`.";
+    } else if (found.meaning() instanceof Meaning.Enumeration && wanted.is(Kind.TEXT)) {
+      return "For a member's name, write `toString(member)`.";
     }
     return switch (wanted.erased().kind()) {
       case BOOL -> "Write a test, such as `x != 0` or `table.has(key)`.";

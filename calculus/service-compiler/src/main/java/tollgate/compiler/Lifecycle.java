@@ -71,10 +71,21 @@ final class Lifecycle {
       globals.draws.forget();
       body = new Body(globals, result, draws);
       body.mayDraw = true;
-      term = code.apply(body);
+      term = Terms.sequence(testsOfArguments(body), code.apply(body));
     } while (draws < globals.draws.all.size());
     globals.output = body.returned.stream().reduce(SourceType::union).orElse(SourceType.UNIT);
     return new Routine(Terms.at(at), Signature.unnamed(globals.output.erased()), 0, term);
+  }
+
+  private List<Term> testsOfArguments(Body body) {
+    List<Term> tests = new ArrayList<>();
+    int index = 0;
+    for (Map.Entry<String, SourceType> each : globals.parameters.entrySet()) {
+      Node name = new Node.Name(globals.placeOf(each.getKey()), each.getKey());
+      tests.addAll(
+          new Enumerations(body, name).testsOfArgument(new Term.Input(index++), each.getValue()));
+    }
+    return tests;
   }
 
   /** What an upgrade runs in place of the start: the first values of the cells that it adds. */

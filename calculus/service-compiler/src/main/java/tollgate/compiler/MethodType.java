@@ -1,6 +1,7 @@
 package tollgate.compiler;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Signature;
 
@@ -21,6 +22,11 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
     return other.signature.withCost(signature.cost()).equals(signature)
         ? new MethodType(signature, other.parameters, other.result)
         : this;
+  }
+
+  MethodType with(UnaryOperator<SourceType> change) {
+    return new MethodType(
+        signature, parameters.stream().map(change).toList(), change.apply(result));
   }
 
   /** As another program assumes it. */

@@ -212,6 +212,9 @@ final class Methods {
     Body body = new Body(globals, head.result(), 0);
     body.isPublic = method.kind() == Declaration.Kind.PUBLIC;
     Term term = body.statements.routine(head.parameters(), method.body());
+    if (body.isPublic || method.kind() == Declaration.Kind.VIEW) {
+      term = Terms.sequence(body.frame.scoped(() -> testsOf(head.parameters(), body)), term);
+    }
     if (head.isView()) {
       body.effects.refuseChanges(errors);
       body.effects.refuseCallers(
@@ -230,6 +233,19 @@ final class Methods {
     }
     Routine routine = new Routine(Terms.at(method.name()), type.signature(), 0, term);
     compiled.put(type.name(), new Compiled(compiled.size(), type, routine, body.effects));
+  }
+
+  /** The parameters have the first slots. */
+  private static List<Term> testsOf(Map<Name, SourceType> parameters, Body body) {
+    Map<Name, Term> slots = new HashMap<>();
+    parameters.keySet().forEach(name -> slots.put(name, body.frame.newSlot(name.at())));
+    List<Term> tests = new ArrayList<>();
+    parameters.forEach(
+        (name, type) ->
+            tests.addAll(
+                new Enumerations(body, name)
+                    .testsOfArgument(Objects.requireNonNull(slots.get(name)), type)));
+    return tests;
   }
 
   private Head headOf(Declaration.Method method) {

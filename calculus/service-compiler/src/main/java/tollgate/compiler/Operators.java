@@ -81,6 +81,13 @@ final class Operators {
     Value left = body.expressions.data(node.left(), null);
     Value right = body.expressions.data(node.right(), left.type());
     Expressions.requireMatch(right.type(), left.type(), node.right().at());
+    boolean orders = op != Primitive.EQUAL && op != Primitive.NOT_EQUAL;
+    if (orders && (left.type().hasEnumeration() || left.type().isOption())) {
+      throw Rejected.type(
+          node.at(),
+          "the values of " + left.type() + " have no order",
+          "Compare with `==`, or write `contains([a, b], value)`.");
+    }
     return new Value(Terms.apply(node, op, left.term(), right.term()), SourceType.BOOL);
   }
 

@@ -1,22 +1,31 @@
 package tollgate.compiler;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
 
 /** What a client sees of a service, with the names that only its source gives to columns. */
-public record Outline(List<Method> methods, List<Named> cells, List<Table> tables) {
+public record Outline(
+    List<Method> methods, List<Named> cells, List<Table> tables, Set<String> shared) {
+  /** Whether it declares a type, an enumeration or a constant of this name. */
+  public boolean shares(String name) {
+    return shared.contains(name);
+  }
+
   /**
    * A parameter, a cell, a column or a bare type.
    *
    * @param name empty if it has none
    * @param parts a tuple's columns, or a list's item
+   * @param meaning whether a text is an enumeration, or a list an optional value
    */
-  public record Named(String name, Type type, List<Named> parts) {
+  public record Named(String name, Type type, List<Named> parts, Meaning meaning) {
     public static Named of(Type type) {
       return named("", SourceType.of(type));
     }
@@ -26,10 +35,26 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
       return named(name, inSource().counted());
     }
 
+    /** Those of an enumeration. Any other type has none. */
+    public List<String> members() {
+      return meaning instanceof Meaning.Enumeration it ? it.members() : List.of();
+    }
+
+    /** The declarations that its {@link #spelling} needs, a line each. */
+    public Stream<String> declarations() {
+      return inSource().enumerations().map(it -> it.apart().declaration() + "\n");
+    }
+
     /** Its type, as a source would write it. */
     public String spelling() {
+      if (meaning instanceof Meaning.Enumeration it) {
+        return it.apart().path();
+      }
       return switch (type.kind()) {
-        case LIST -> "List<" + parts.getFirst().spelling() + ", " + type.bound() + ">";
+        case LIST ->
+            meaning == Meaning.Basic.OPTION
+                ? "Option<" + parts.getFirst().spelling() + ">"
+                : "List<" + parts.getFirst().spelling() + ", " + type.bound() + ">";
         case TUPLE ->
             parts.stream()
                 .map(it -> (it.name.isEmpty() ? "" : it.name + ": ") + it.spelling())
@@ -40,9 +65,10 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
 
     private SourceType inSource() {
       return new SourceType(
-          type,
-          type.kind() == Type.Kind.TUPLE ? parts.stream().map(Named::name).toList() : List.of(),
-          parts.stream().map(Named::inSource).toList());
+              type,
+              type.kind() == Type.Kind.TUPLE ? parts.stream().map(Named::name).toList() : List.of(),
+              parts.stream().map(Named::inSource).toList())
+          .meaning(meaning);
     }
   }
 
@@ -64,7 +90,10 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
             .map(Outline::method)
             .toList(),
         service.cells().stream().map(it -> cell(it, written.cells.get(it.name()))).toList(),
-        service.tables().stream().map(it -> table(it, written.tables.get(it.name()))).toList());
+        service.tables().stream().map(it -> table(it, written.tables.get(it.name()))).toList(),
+        Stream.concat(
+                written.types.declared().keySet().stream(), written.constants.keySet().stream())
+            .collect(Collectors.toSet()));
   }
 
   /** The same for what a block returns. */
@@ -74,7 +103,7 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
 
   /** The same for one of a program's parameters. */
   public static Named parameterOf(String name, Type type, String source) {
-    return type.parts().isEmpty()
+    return type.parts().isEmpty() && type.kind() != Type.Kind.TEXT
         ? Named.of(type)
         : namedLike(name, type, ServiceCompiler.globalsIn(source).parameters.get(name));
   }
@@ -106,7 +135,7 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
 
   private static Named named(String name, SourceType type) {
     List<String> names = type.is(Type.Kind.LIST) ? List.of("") : type.names();
-    return new Named(name, type.erased(), named(names, type.parts()));
+    return new Named(name, type.erased(), named(names, type.parts()), type.meaning());
   }
 
   private static List<Named> named(List<String> names, List<SourceType> types) {

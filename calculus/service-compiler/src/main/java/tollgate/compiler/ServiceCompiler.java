@@ -24,12 +24,14 @@ import tollgate.syntax.service.ServiceSource;
 
 /** Compiles a file that is one service or one {@code atomic} block. */
 public final class ServiceCompiler {
+  private final String text;
   private final ServiceSource source;
   private final Diagnostics errors;
   private final Globals globals;
   private final Declarations declarations;
   private final List<Header.Publication> publications = new ArrayList<>();
 
+  private final List<Declaration> all = new ArrayList<>();
   private final Upgradability upgradability;
 
   /** The program that this one is to replace, if any. */
@@ -37,11 +39,11 @@ public final class ServiceCompiler {
 
   private final List<Program> earlier;
 
-  private ServiceCompiler(
-      ServiceSource source, ServiceImport.Resolver resolver, List<Program> earlier) {
+  private ServiceCompiler(String text, ServiceImport.Resolver resolver, List<Program> earlier) {
     this.earlier = earlier;
     this.last = earlier.isEmpty() ? null : earlier.getLast();
-    this.source = source;
+    this.text = text;
+    this.source = ServiceParser.parse(text);
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
     globals.isUpgrade = last != null;
@@ -51,7 +53,7 @@ public final class ServiceCompiler {
 
   /** It recurses through nesting and calls, so a hostile source needs a deep stack. */
   public static Compilation compile(String text, ServiceImport.Resolver resolver) {
-    return new ServiceCompiler(ServiceParser.parse(text), resolver, List.of()).compile();
+    return compileUpgrade(text, resolver, List.of());
   }
 
   /**
@@ -61,7 +63,15 @@ public final class ServiceCompiler {
    */
   public static Compilation compileUpgrade(
       String text, ServiceImport.Resolver resolver, List<Program> earlier) {
-    return new ServiceCompiler(ServiceParser.parse(text), resolver, earlier).compile();
+    ServiceImport.Resolver once = new Resolved(resolver);
+    return new ServiceCompiler(withCopies(text, once, earlier), once, earlier).compile();
+  }
+
+  private static String withCopies(
+      String text, ServiceImport.Resolver resolver, List<Program> earlier) {
+    ServiceCompiler probe = new ServiceCompiler(text, resolver, earlier);
+    probe.errors.passes(probe::declare);
+    return SharedNames.copiedTo(text, probe.globals);
   }
 
   /** The types of a source's methods, without their costs. They do not depend on its imports. */
@@ -75,7 +85,7 @@ public final class ServiceCompiler {
   }
 
   static Globals globalsIn(String text, ServiceImport.Resolver resolver) {
-    return typed(text, resolver).globals;
+    return typed(withCopies(text, resolver, List.of()), resolver).globals;
   }
 
   private static ServiceCompiler withoutImports(String text) {
@@ -83,14 +93,13 @@ public final class ServiceCompiler {
   }
 
   private static ServiceCompiler typed(String text, ServiceImport.Resolver resolver) {
-    ServiceCompiler compiler = new ServiceCompiler(ServiceParser.parse(text), resolver, List.of());
+    ServiceCompiler compiler = new ServiceCompiler(text, resolver, List.of());
     compiler.errors.passes(compiler::code);
     return compiler;
   }
 
   private ServiceInterface declared() {
-    return new ServiceInterface(
-        globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList());
+    return ServiceInterface.declaredIn(globals);
   }
 
   private Compilation compile() {
@@ -101,7 +110,7 @@ public final class ServiceCompiler {
     try {
       Program priced =
           Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
-      String difference = last == null ? null : Succession.difference(last, priced);
+      String difference = last == null ? null : Succession.difference(last, priced, true);
       if (last != null && difference == null) {
         difference =
             Succession.harm(
@@ -118,7 +127,8 @@ public final class ServiceCompiler {
       return new Compilation.Compiled(
           priced,
           globals.imports.values().stream().map(ImportedService::source).toList(),
-          service == null ? declared() : ServiceInterface.of(service, declared()));
+          service == null ? declared() : ServiceInterface.of(service, declared()),
+          text);
     } catch (Rejected rejected) {
       errors.report(rejected);
       return new Compilation.Failed(errors.inOrder());
@@ -144,18 +154,25 @@ public final class ServiceCompiler {
     };
   }
 
-  private Direct code() {
-    List<Declaration> all = new ArrayList<>(source.declarations());
+  /** Enters the declarations, and gives the service or the block. */
+  private Declaration declare() {
     Declaration main = main();
+    all.addAll(source.declarations());
+    if (main instanceof Declaration.Service service) {
+      globals.isService = true;
+      globals.hasEnd = service.end() != null;
+      all.addAll(service.members());
+    }
+    declarations.enter(all);
+    return main;
+  }
+
+  private Direct code() {
+    Declaration main = declare();
     Lifecycle lifecycle = new Lifecycle(globals);
     if (!(main instanceof Declaration.Service service)) {
-      declarations.enter(all);
       return direct(null, lifecycle.block((Declaration.Atomic) main));
     }
-    globals.isService = true;
-    globals.hasEnd = service.end() != null;
-    all.addAll(service.members());
-    declarations.enter(all);
     errors.passes(
         () ->
             publications.add(
@@ -180,6 +197,9 @@ public final class ServiceCompiler {
                 service.at(),
                 heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS),
                 birth));
+    if (last != null) {
+      errors.passes(() -> declarations.keepPins(last, service.at()));
+    }
     if (upgrading != null) {
       errors.passes(upgradability::keepNames);
     }
@@ -188,6 +208,7 @@ public final class ServiceCompiler {
     earlier.forEach(it -> globals.methods.checkTimersOf(it, globalsIn(it.source()).methods));
     if (last != null) {
       upgradability.requireNames(globalsIn(last.source()));
+      upgradability.requireBlanks();
       globals.refuseAmbiguousToken();
     }
     globals.methods.checkTimers();

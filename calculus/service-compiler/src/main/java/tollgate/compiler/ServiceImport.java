@@ -1,8 +1,10 @@
 package tollgate.compiler;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
+import tollgate.kernel.service.AddedImports;
 
 /**
  * An {@code import} as the source has it.
@@ -16,6 +18,11 @@ public record ServiceImport(String name, String label, int suffixParameter, @Nul
 
     default PlainName plain(ServiceImport wanted) throws NotFoundException {
       throw new NotFoundException("no plain name is known here", "");
+    }
+
+    /** For an import that an upgrade adds. */
+    default Optional<AddedImports.Pin> pin(ServiceImport wanted) {
+      return Optional.empty();
     }
   }
 

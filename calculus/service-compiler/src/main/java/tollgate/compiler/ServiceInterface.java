@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,20 @@ import tollgate.kernel.service.Signature;
 /** The methods of a service that other programs may call. */
 public final class ServiceInterface {
   final Map<String, MethodType> methods = new LinkedHashMap<>();
+
+  /** What its source declares, for {@link SharedNames}. */
+  final Map<String, SourceType> types = new HashMap<>();
+
+  final Map<String, Value> constants = new HashMap<>();
+
+  static ServiceInterface declaredIn(Globals globals) {
+    ServiceInterface offers =
+        new ServiceInterface(
+            globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList());
+    offers.types.putAll(globals.types.declared());
+    offers.constants.putAll(globals.values);
+    return offers;
+  }
 
   ServiceInterface(List<MethodType> all) {
     all.stream()
@@ -28,6 +43,8 @@ public final class ServiceInterface {
         new ServiceInterface(service.published().stream().map(MethodType::of).toList());
     offers.methods.replaceAll(
         (name, method) -> method.namedLike(written.methods.getOrDefault(name, method)));
+    offers.types.putAll(written.types);
+    offers.constants.putAll(written.constants);
     return offers;
   }
 

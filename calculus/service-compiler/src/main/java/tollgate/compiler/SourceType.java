@@ -2,9 +2,11 @@ package tollgate.compiler;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.ServiceLimits;
@@ -18,7 +20,8 @@ import tollgate.syntax.Position;
  * @param names of a tuple's columns, empty where one has none, or of a stack's asset
  * @param range of a number, which for a computed one may be less than its type holds
  */
-record SourceType(Type erased, List<String> names, List<SourceType> parts, Range range) {
+record SourceType(
+    Type erased, List<String> names, List<SourceType> parts, Range range, Meaning meaning) {
   static final SourceType INT = of(Type.INT);
   static final SourceType NAT = of(Type.NAT);
   static final SourceType WIDE = of(Type.WIDE);
@@ -31,7 +34,7 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
   static final SourceType ANY_BYTES = of(Type.bytes(Limits.VALUE_BYTES_MAX));
 
   SourceType(Type erased, List<String> names, List<SourceType> parts) {
-    this(erased, names, parts, Range.of(erased.kind()));
+    this(erased, names, parts, Range.of(erased.kind()), Meaning.Basic.PLAIN);
   }
 
   static SourceType of(Type type) {
@@ -50,8 +53,56 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     return new SourceType(Type.list(item.erased, itemsMax), List.of(), List.of(item));
   }
 
+  static SourceType option(SourceType item) {
+    return list(item, 1).meaning(Meaning.Basic.OPTION);
+  }
+
+  SourceType meaning(Meaning other) {
+    return new SourceType(erased, names, parts, range, other);
+  }
+
+  /** With other names and meanings inside. */
+  SourceType withParts(List<SourceType> others) {
+    return new SourceType(erased, names, others, range, meaning);
+  }
+
+  /** Itself, unless it is a tuple of more columns than so many. */
+  SourceType firstColumns(int count) {
+    return is(Kind.TUPLE) && parts.size() > count
+        ? tuple(names.subList(0, count), parts.subList(0, count))
+        : this;
+  }
+
+  boolean isOption() {
+    return meaning == Meaning.Basic.OPTION;
+  }
+
+  /** Those that it is or holds. */
+  Stream<Meaning.Enumeration> enumerations() {
+    return meaning instanceof Meaning.Enumeration it
+        ? Stream.of(it)
+        : parts.stream().flatMap(SourceType::enumerations);
+  }
+
+  boolean hasEnumeration() {
+    return enumerations().findAny().isPresent();
+  }
+
+  /** With another's meanings, wherever only one of the two has one. */
+  SourceType seenAs(SourceType other) {
+    if (erased.kind() != other.erased.kind() || parts.size() != other.parts.size()) {
+      return this;
+    }
+    boolean isOnePlain = meaning == Meaning.Basic.PLAIN || other.meaning == Meaning.Basic.PLAIN;
+    return withParts(
+            IntStream.range(0, parts.size())
+                .mapToObj(i -> parts.get(i).seenAs(other.parts.get(i)))
+                .toList())
+        .meaning(isOnePlain ? other.meaning : meaning);
+  }
+
   SourceType narrowed(Range known) {
-    return new SourceType(erased, names, parts, known);
+    return new SourceType(erased, names, parts, known, meaning);
   }
 
   /** With every number's whole range, as for a place that only this service fills. */
@@ -60,7 +111,8 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
         erased,
         names,
         parts.stream().map(SourceType::widened).toList(),
-        is(Kind.WIDE) ? Range.of(Kind.WIDE).asTally() : Range.of(erased.kind()));
+        is(Kind.WIDE) ? Range.of(Kind.WIDE).asTally() : Range.of(erased.kind()),
+        meaning);
   }
 
   /** What an operation on this number and another gives. */
@@ -125,7 +177,8 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
           || bound() == Type.ANY_ASSET
           || other.bound() == Type.ANY_ASSET;
     }
-    return parts.size() == other.parts.size()
+    return meaning.isSameAs(other.meaning)
+        && parts.size() == other.parts.size()
         && IntStream.range(0, parts.size()).allMatch(i -> parts.get(i).matches(other.parts.get(i)))
         && IntStream.range(0, names.size())
             .noneMatch(i -> ColumnNames.isElsewhere(this, other.names.get(i), i));
@@ -158,7 +211,8 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
       case NAT, INT, WIDE ->
           (is(Kind.NAT) || other.is(Kind.WIDE) ? other : this).narrowed(range.union(other.range));
       case TEXT, BYTES -> bound() >= other.bound() ? this : other;
-      case LIST -> list(item().union(other.item()), Math.max(bound(), other.bound()));
+      case LIST ->
+          list(item().union(other.item()), Math.max(bound(), other.bound())).meaning(meaning);
       case TUPLE ->
           tuple(
               names.stream().allMatch(String::isEmpty) ? other.names : names,
@@ -169,10 +223,11 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     };
   }
 
-  /** Whether its blank has the address of all zeros. */
-  boolean hasBlankAddress() {
-    return is(Kind.ADDRESS)
-        || (is(Kind.TUPLE) && parts.stream().anyMatch(SourceType::hasBlankAddress));
+  /** What its blank would hold that makes no sense: the address of all zeros, or no member. */
+  Optional<SourceType> partWithNoBlank() {
+    return is(Kind.TUPLE)
+        ? parts.stream().flatMap(it -> it.partWithNoBlank().stream()).findFirst()
+        : Optional.of(this).filter(_ -> is(Kind.ADDRESS) || meaning instanceof Meaning.Enumeration);
   }
 
   /** Refuses an inferred type that has grown too large. */
@@ -199,8 +254,11 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
 
   @Override
   public String toString() {
+    if (meaning instanceof Meaning.Enumeration it) {
+      return it.path();
+    }
     return switch (erased.kind()) {
-      case LIST -> "List<" + item() + ", " + bound() + ">";
+      case LIST -> isOption() ? "Option<" + item() + ">" : "List<" + item() + ", " + bound() + ">";
       case TUPLE ->
           IntStream.range(0, parts.size())
               .mapToObj(i -> (names.get(i).isEmpty() ? "" : names.get(i) + ": ") + parts.get(i))

@@ -5,14 +5,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
-import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node.Name;
 import tollgate.syntax.service.TypeName;
 
@@ -45,13 +46,23 @@ final class TypeNames {
     this.globals = globals;
   }
 
-  void define(Declaration.Alias alias) {
-    String name = alias.name().text();
-    if (named.containsKey(name) || EXAMPLES.containsKey(name)) {
+  void define(Name name, Supplier<SourceType> type) {
+    if (named.containsKey(name.text()) || EXAMPLES.containsKey(name.text())) {
       throw Rejected.invalid(
-          alias.name().at(), "`" + name + "` is a built-in type", "Choose another name.");
+          name.at(), "`" + name.text() + "` is a built-in type", "Choose another name.");
     }
-    named.put(name, resolve(alias.type()));
+    named.put(name.text(), type.get());
+  }
+
+  Optional<SourceType> find(String name) {
+    return Optional.ofNullable(named.get(name));
+  }
+
+  /** Those that the source declares. */
+  Map<String, SourceType> declared() {
+    Map<String, SourceType> own = new HashMap<>(named);
+    own.keySet().removeAll(PLAIN.keySet());
+    return own;
   }
 
   SourceType resolve(TypeName written) {
@@ -104,6 +115,7 @@ final class TypeNames {
       case "String/1" -> SourceType.of(Type.text(limit(arguments.getFirst())));
       case "Bytes/1" -> SourceType.of(Type.bytes(limit(arguments.getFirst())));
       case "List/2" -> list(resolve(arguments.getFirst()), limit(arguments.getLast()), type.at());
+      case "Option/1" -> Optionals.typeOf(resolve(arguments.getFirst()), type.at());
       case "Stack/1" ->
           stack(
               new Name(
@@ -114,6 +126,9 @@ final class TypeNames {
 
   private Rejected misspelt(TypeName.Named type, boolean isKnown) {
     String name = type.name();
+    if (SharedNames.isCopy(name) && !isKnown) {
+      return SharedNames.unshared(new Name(type.at(), name), globals.errors);
+    }
     if (EXAMPLES.containsKey(name)) {
       return Rejected.type(
           type.at(),
@@ -126,7 +141,7 @@ final class TypeNames {
             type.at(),
             "type",
             name,
-            "The types are Nat, Int, Wide, Bool, Address, String<n>, Bytes<n>, List<T, n>, Stack, tuples, and any earlier `type Name = ...`. For a map or a set, declare a `table`.");
+            "The types are Nat, Int, Wide, Bool, Address, String<n>, Bytes<n>, List<T, n>, Option<T>, Stack, tuples, and any earlier `type` or `enum`. For a map or a set, declare a `table`.");
   }
 
   static SourceType list(SourceType item, int itemsMax, Position at) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
@@ -68,6 +70,11 @@ final class Upgradability {
   /** Stored values and callers know a column by its place, so its name must stay there. */
   void requireNames(Globals before) {
     Map<String, SourceType> now = namedTypes(globals);
+    before.tables.forEach(
+        (name, was) -> {
+          Globals.Table table = globals.tables.getOrDefault(name, was);
+          now.put(name, entryOf(table.key(), table.row().firstColumns(was.row().parts().size())));
+        });
     namedTypes(before)
         .forEach(
             (name, was) ->
@@ -85,6 +92,31 @@ final class Upgradability {
         });
   }
 
+  /** The rows that are stored have none of a table's new columns. */
+  void requireBlanks() {
+    for (Service.Table was : last == null ? List.<Service.Table>of() : last.tables()) {
+      Globals.Table table = globals.tables.get(was.name());
+      if (table == null || !table.row().is(Type.Kind.TUPLE)) {
+        continue;
+      }
+      table.row().parts().stream()
+          .skip(was.value().parts().size())
+          .filter(it -> it.has(Type.Kind.STACK) || it.partWithNoBlank().isPresent())
+          .forEach(it -> globals.errors.report(noBlank(table, it)));
+    }
+  }
+
+  private Rejected noBlank(Globals.Table table, SourceType column) {
+    return Rejected.of(
+        "unfit-upgrade",
+        globals.placeOf(table.name()),
+        "the rows that `%s` has already would have no %s in a new column"
+            .formatted(table.name(), column),
+        column.has(Type.Kind.STACK)
+            ? "Keep new stacks in a new table."
+            : "Declare it as `Option<" + column + ">`.");
+  }
+
   private void requireNames(String name, Position place, SourceType was, SourceType now) {
     ColumnNames.change(was, now)
         .ifPresent(
@@ -94,15 +126,20 @@ final class Upgradability {
                         "unfit-upgrade",
                         place,
                         "in `" + name + "`, " + how,
-                        "Keep each column's name and place.")));
+                        "Keep each column's name, type and place, and every member of an enumeration.")));
   }
 
   /** Puts those names in the program, for the ledger to compare, and in case it has no source. */
   void keepNames() {
     Map<String, SourceType> types = namedTypes(globals);
     globals.methods.compiled.forEach((name, it) -> types.put(name + "()", it.type().asTuple()));
-    List<String> lines = new ArrayList<>();
+    List<String> lines = new ArrayList<>(narrowerRows());
     types.forEach((name, type) -> addNames(name, type, lines));
+    types.values().stream()
+        .flatMap(SourceType::enumerations)
+        .distinct()
+        .forEach(
+            of -> of.members().forEach(it -> lines.add(KeptNames.line(of.name(), List.of(it)))));
     if (!lines.isEmpty()) {
       globals.methods.supply(KeptNames.view(Terms.at(at), lines), at);
     }
@@ -113,6 +150,9 @@ final class Upgradability {
     if (!path.endsWith("()") && type.names().stream().anyMatch(it -> !it.isEmpty())) {
       lines.add(KeptNames.line(path, type.names()));
     }
+    if (type.meaning() instanceof Meaning.Enumeration it) {
+      lines.add(KeptNames.line(path, List.of("enum", it.name())));
+    }
     for (int i = 0; i < type.parts().size(); i++) {
       addNames(path + "." + i, type.parts().get(i), lines);
     }
@@ -121,10 +161,25 @@ final class Upgradability {
   private static Map<String, SourceType> namedTypes(Globals of) {
     Map<String, SourceType> types = new LinkedHashMap<>(of.parameters);
     of.cells.forEach((name, it) -> types.put(name, it.type()));
-    of.tables.forEach(
-        (name, it) ->
-            types.put(name, SourceType.tuple(List.of("", ""), List.of(it.key(), it.row()))));
+    of.tables.forEach((name, it) -> types.put(name, entryOf(it.key(), it.row())));
     return types;
+  }
+
+  private static SourceType entryOf(SourceType key, SourceType row) {
+    return SourceType.tuple(List.of("", ""), List.of(key, row));
+  }
+
+  /** Earlier code's lines for the rows that have gained columns, if their names are still there. */
+  private List<String> narrowerRows() {
+    Set<String> kept = Set.copyOf(last == null ? List.of() : KeptNames.in(last));
+    return globals.tables.values().stream()
+        .flatMap(
+            it ->
+                IntStream.range(1, it.row().names().size())
+                    .mapToObj(
+                        n -> KeptNames.line(it.name() + ".1", it.row().names().subList(0, n))))
+        .filter(kept::contains)
+        .toList();
   }
 
   /** What to publish for a method or {@code on end}, whose signature has the cost that it needs. */

@@ -30,6 +30,11 @@ final class Variables {
     return node instanceof Name name ? body.frame.find(name.text()) : null;
   }
 
+  /** Whether the source declares a name. */
+  boolean has(Name name) {
+    return find(name) != null || body.globals.has(name.text());
+  }
+
   Value read(Name name) {
     Variable variable = find(name);
     Value value = variable != null ? read(variable, name) : body.globals.values.get(name.text());
@@ -109,6 +114,10 @@ final class Variables {
     if (variable != null) {
       return read(variable, node);
     }
+    Optional<Value> named = pathOf(node.of()).flatMap(path -> under(path, node));
+    if (named.isPresent()) {
+      return named.get();
+    }
     Value row = body.value(node.of());
     int index = indexOf(node, row.type());
     if (row.type().has(Kind.STACK)) {
@@ -118,6 +127,29 @@ final class Variables {
           "Name it first: `let row = ...`.");
     }
     return new Value(new Term.Select(row.term(), index), row.type().parts().get(index));
+  }
+
+  /** An enumeration's member, or an import's constant. */
+  private Optional<Value> under(String path, Node.Column node) {
+    SourceType type = body.globals.types.find(path).orElse(SourceType.UNIT);
+    if (type.meaning() instanceof Meaning.Enumeration of) {
+      of.require(node.name(), node.at());
+      return Optional.of(new Value(Value.of(node.name()).term(), type));
+    }
+    Name whole = new Name(node.at(), path + "." + node.name());
+    Value constant = body.globals.values.get(whole.text());
+    if (constant == null && body.globals.imports.containsKey(path)) {
+      throw SharedNames.unshared(whole, body.errors);
+    }
+    return Optional.ofNullable(constant);
+  }
+
+  private static Optional<String> pathOf(Node node) {
+    return switch (node) {
+      case Name it -> Optional.of(it.text());
+      case Node.Column it -> pathOf(it.of()).map(path -> path + "." + it.name());
+      default -> Optional.empty();
+    };
   }
 
   static int indexOf(Node.Column column, SourceType row) {

@@ -1,6 +1,7 @@
 package tollgate.runtime;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -51,6 +52,11 @@ record Bindings(
         .list(inputs, ValueCodec::write)
         .list(purses, (purse, next) -> next.hash(purse))
         .list(imports, (pin, next) -> next.hash(pin));
+  }
+
+  Bindings importing(List<Hash> more) {
+    List<Hash> all = Stream.concat(imports.stream(), more.stream()).toList();
+    return new Bindings(id, signer, labels, inputs, purses, all);
   }
 
   Value valueOf(Term.Given given) {

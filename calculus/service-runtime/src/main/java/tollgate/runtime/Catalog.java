@@ -8,6 +8,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.state.Directory;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
@@ -57,8 +58,24 @@ final class Catalog {
 
   /** It loads no program either. */
   List<Hash> footprintOf(Hash id) {
+    return reachedFrom(importsOf(id));
+  }
+
+  /**
+   * Some ids, and all that they import now, until there are too many for one call. A charter's
+   * footprint lacks what later upgrades of its imports have added.
+   */
+  List<Hash> reachedFrom(List<Hash> first) {
+    List<Hash> all = new ArrayList<>(first.stream().distinct().toList());
+    for (int i = 0; i < all.size() && all.size() < ServiceLimits.FOOTPRINT_MAX; i++) {
+      importsOf(all.get(i)).stream().distinct().filter(it -> !all.contains(it)).forEach(all::add);
+    }
+    return all;
+  }
+
+  private List<Hash> importsOf(Hash id) {
     Decoded decoded = records.decoded(Family.CHARTER.key(id), Decoded.class, this::decode);
-    return decoded == null ? List.of() : decoded.charter().footprint();
+    return decoded == null ? List.of() : decoded.charter().bindings().imports();
   }
 
   boolean has(Hash id) {
@@ -102,9 +119,9 @@ final class Catalog {
     return added;
   }
 
-  Deployed upgrade(Deployed service, Upgrade next, VerifiedProgram program) {
+  Deployed upgrade(Deployed service, Upgrade next, Partners partners, VerifiedProgram program) {
     releaseUpgrade(service);
-    return add(service.charter().upgraded(next), program);
+    return add(service.charter().upgraded(next, partners), program);
   }
 
   private void releaseUpgrade(Deployed service) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -60,10 +61,8 @@ record Charter(
     for (Hash id : call.imports()) {
       boolean isPlain = program.program().header().imports().get(addresses.size()).isSentOn();
       Deployed imported = isPlain ? null : living.apply(id);
-      if (ending == null && imported != null && imported.service().ending() != null) {
-        // Once that had gone, a method that calls it could never again pay out what is held.
-        throw new Fault(
-            Fault.Reason.WRONG_TYPE, "a service that never ends cannot import one that ends");
+      if (imported != null) {
+        requireLasting(service, imported);
       }
       addresses.add(imported == null ? Hash.ZERO : imported.address());
       footprint.add(id);
@@ -93,16 +92,25 @@ record Charter(
         null);
   }
 
-  Charter upgraded(Upgrade next) {
+  /** Once an import had gone, a method that calls it could never again pay out what is held. */
+  static void requireLasting(Service importer, Deployed imported) {
+    if (importer.ending() == null && imported.service().ending() != null) {
+      throw new Fault(
+          Fault.Reason.WRONG_TYPE, "a service that never ends cannot import one that ends");
+    }
+  }
+
+  Charter upgraded(Upgrade next, Partners partners) {
     return new Charter(
-        bindings,
+        bindings.importing(partners.ids()),
         program,
         address,
         heir,
         latestMs,
         units,
-        importAddresses,
-        footprint,
+        Stream.concat(importAddresses.stream(), partners.added().stream().map(Deployed::address))
+            .toList(),
+        partners.footprint(),
         assets,
         intent,
         height,

@@ -139,7 +139,10 @@ final class Inquiry {
     for (long bytes = 0;
         entry != null && pairs.size() < limit && bytes < Query.Rows.BYTES_MAX;
         entry = rows.next()) {
-      pairs.add(Value.Items.tuple(Layout.keyOf(entry), Layout.Row.of(entry.value()).value()));
+      Value row = Layout.Row.of(entry.value()).value();
+      pairs.add(
+          Value.Items.tuple(
+              Layout.keyOf(entry), scope.padded(scope.service().tables().get(table), row)));
       bytes += pairs.getLast().size();
     }
     return of(Value.Items.of(true, pairs.toArray(Value[]::new)), entry != null);

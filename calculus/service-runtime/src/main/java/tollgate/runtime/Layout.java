@@ -7,6 +7,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Value;
 import tollgate.runtime.value.ValueCodec;
@@ -59,6 +60,20 @@ final class Layout {
     static Row of(byte[] bytes) {
       Decoder in = new Decoder(bytes);
       return new Row(in.hash(), ValueCodec.read(in));
+    }
+
+    /** The table as it was when this row was written. An upgrade may have added columns since. */
+    private Service.Table within(Service.Table table) {
+      return table.value().kind() == Type.Kind.TUPLE
+              && value instanceof Value.Items columns
+              && columns.items().length < table.value().parts().size()
+          ? table.withColumns(columns.items().length)
+          : table;
+    }
+
+    /** What its deposit was paid for. */
+    long room(Service.Table table) {
+      return Prices.rowRoom(within(table));
     }
 
     byte[] toBytes() {
@@ -115,10 +130,7 @@ final class Layout {
       }
       Row row = Row.of(entry.value());
       return new Kept(
-          row.depositor(),
-          0,
-          Prices.rowRoom(service.tables().get(part - FIRST_TABLE)),
-          row.value());
+          row.depositor(), 0, row.room(service.tables().get(part - FIRST_TABLE)), row.value());
     }
   }
 

@@ -70,6 +70,19 @@ final class Scope {
         : blank(term.type());
   }
 
+  /** A stored row, with blanks for the columns that upgrades have added since it was written. */
+  Value padded(Service.Table table, Value row) {
+    List<Type> columns = table.value().parts();
+    if (table.value().kind() != Type.Kind.TUPLE
+        || !(row instanceof Value.Items stored)
+        || stored.items().length == columns.size()) {
+      return row;
+    }
+    Value[] all = new Value[columns.size()];
+    Arrays.setAll(all, i -> i < stored.items().length ? stored.items()[i] : blank(columns.get(i)));
+    return Value.Items.tuple(all);
+  }
+
   Value blank(Type type) {
     return switch (type.kind()) {
       case INT, NAT, WIDE -> ZERO;

@@ -91,22 +91,32 @@ final class ServiceState {
   /** Removes a row that has just been read, and returns its value. */
   Value take(Service.Table table, byte[] key, Layout.Row row) {
     map.remove(key);
-    freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), Prices.rowRoom(table)));
+    freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), row.room(table)));
     return accounts.release(row.value(), deployed.id(), key);
   }
 
-  /** The stacks of a row that was there go home, and its depositor stays. */
+  /**
+   * The stacks of a row that was there go home, and its depositor stays, unless new columns make it
+   * need more room.
+   */
   void put(Service.Table table, byte[] key, Value value) {
     Layout.Row old = row(key);
-    FreedDeposit putBack = old == null ? freed.remove(Bytes.wrap(key)) : null;
-    Hash depositor = transaction.payer;
+    FreedDeposit held =
+        old == null
+            ? freed.remove(Bytes.wrap(key))
+            : new FreedDeposit(old.depositor(), old.room(table));
     if (old != null) {
-      depositor = old.depositor();
       transaction.cut.count(accounts.release(old.value(), deployed.id(), key).size());
-    } else if (putBack != null) {
-      depositor = putBack.depositor();
+    }
+    long room = Prices.rowRoom(table);
+    Hash depositor = transaction.payer;
+    if (held != null && held.units() == room) {
+      depositor = held.depositor();
     } else {
-      transaction.setAside(0, Prices.rowRoom(table), deployed.id());
+      transaction.setAside(0, room, deployed.id());
+      if (held != null) {
+        accounts.refund(held.depositor(), 0, held.units(), deployed.id());
+      }
     }
     map.put(key, new Layout.Row(depositor, value).toBytes());
     accounts.store(value, deployed.id(), key);

@@ -30,8 +30,7 @@ record Tables(Transaction transaction, Scope scope) {
     Layout.Row row = place == null ? null : scope.state().row(place);
     transaction.work(Prices.rowTicks(row == null ? 0 : key.size() + row.value().size()));
     boolean takes = term.mode() == Term.Lookup.Mode.TAKE || term.mode() == Term.Lookup.Mode.REMOVE;
-    Value taken =
-        takes && place != null && row != null ? scope.state().take(table, place, row) : null;
+    Value taken = takes && place != null && row != null ? take(table, place, row) : null;
     return switch (term.mode()) {
       case GET -> row == null ? null : readable(table, row);
       case TAKE -> taken;
@@ -56,8 +55,7 @@ record Tables(Transaction transaction, Scope scope) {
       transaction.work(Prices.rowTicks(key.size() + row.value().size()));
       boolean takes = term.mode() == Term.Scan.Mode.TAKE_FIRST;
       pairs.add(
-          Value.Items.tuple(
-              key, takes ? scope.state().take(table, entry.key(), row) : readable(table, row)));
+          Value.Items.tuple(key, takes ? take(table, entry.key(), row) : readable(table, row)));
     }
     transaction.work(pairs.isEmpty() ? Prices.rowTicks(0) : 0);
     if (term.mode() == Term.Scan.Mode.ROWS) {
@@ -74,7 +72,11 @@ record Tables(Transaction transaction, Scope scope) {
     return scope.service().tables().get(index);
   }
 
-  private static Value readable(Service.Table table, Layout.Row row) {
-    return table.value().hasStack() ? row.value().counted() : row.value();
+  private Value take(Service.Table table, byte[] key, Layout.Row row) {
+    return scope.padded(table, scope.state().take(table, key, row));
+  }
+
+  private Value readable(Service.Table table, Layout.Row row) {
+    return scope.padded(table, table.value().hasStack() ? row.value().counted() : row.value());
   }
 }

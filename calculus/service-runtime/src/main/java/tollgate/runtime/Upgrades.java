@@ -26,6 +26,8 @@ record Upgrades(Transaction transaction, Deployed service) {
   /** Earlier rules let new code reset live cells, and abort the timers that were waiting. */
   private static final Gate SPARES_WHAT_IS_STORED = Gate.since(7);
 
+  private static final Gate ADDS_COLUMNS_AND_IMPORTS = Gate.since(8);
+
   /** It aborts the call unless the admin posts a fit program, or none. */
   void post(byte[] code, @Nullable Hash caller, Scope scope) {
     if (!adminOf(scope).equals(caller)) {
@@ -63,9 +65,12 @@ record Upgrades(Transaction transaction, Deployed service) {
     transaction.attempt(
         () -> {
           requireHarmless(program.program()); // Earlier rules may have let it be posted.
+          Partners partners = Partners.of(service, program.program(), transaction.cut);
+          requireImports(
+              program.program(), partners, service.charter().bindings().imports().size());
           refundLast();
           transaction.setAside(0, due.units(), service.id());
-          Scope scope = transaction.visit(catalog.upgrade(service, due, program));
+          Scope scope = transaction.visit(catalog.upgrade(service, due, partners, program));
           Value[] noDraws = code.draws().stream().map(scope::blank).toArray(Value[]::new);
           Evaluator.call(transaction, scope, code.entry(), noDraws, null);
           new Primitives(transaction, scope, null).announce("upgraded", Value.of(due.program()));
@@ -97,12 +102,16 @@ record Upgrades(Transaction transaction, Deployed service) {
           case VerifiedProgram checked -> checked;
           case Refusal refusal -> throw unfit(refusal.message());
         };
-    String difference = Succession.difference(service.program().program(), next.program());
+    String difference =
+        Succession.difference(
+            service.program().program(),
+            next.program(),
+            transaction.cut.has(ADDS_COLUMNS_AND_IMPORTS));
     if (difference != null) {
       throw unfit(difference);
     }
     requireHarmless(next.program());
-    requireImports(next.program());
+    requireImports(next.program(), Partners.of(service, next.program(), transaction.cut), 0);
     return next;
   }
 
@@ -122,12 +131,12 @@ record Upgrades(Transaction transaction, Deployed service) {
   }
 
   /** What the merge asks of a new service. An import that has gone aborts every call anyway. */
-  private void requireImports(Program next) {
+  private void requireImports(Program next, Partners partners, int first) {
+    List<Hash> ids = service.charter().bindings().importing(partners.ids()).imports();
     List<List<Signature>> assumed = Objects.requireNonNull(next.direct()).imports();
-    for (int i = 0; i < assumed.size(); i++) {
-      Hash id = service.charter().bindings().imports().get(i);
+    for (int i = first; i < assumed.size(); i++) {
       Deployed imported =
-          assumed.get(i).isEmpty() ? null : transaction.cut.services.catalog.find(id);
+          assumed.get(i).isEmpty() ? null : transaction.cut.services.catalog.find(ids.get(i));
       if (imported != null) {
         transaction.cut.countLoad(imported);
         if (!imported.service().allows(assumed.get(i))) {
@@ -167,7 +176,7 @@ record Upgrades(Transaction transaction, Deployed service) {
     transaction.cut.services.programs.release(posted.program());
   }
 
-  private static Fault unfit(String why) {
+  static Fault unfit(String why) {
     return new Fault(Fault.Reason.WRONG_TYPE, "this code cannot replace the service's: " + why);
   }
 }

@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.schema.Terms;
 
@@ -41,6 +42,17 @@ public record Published(
   /** The program, or for an upgraded service the code that it runs now. */
   public Optional<VerifiedProgram> running() {
     return upgradeCode.length() == 0 ? program() : checked(upgradeCode);
+  }
+
+  /** Those of the code that it runs now. None are known if it began before rules 6. */
+  public List<Import> imports() {
+    return intent
+        .map(
+            it ->
+                checked(upgradeCode)
+                    .map(code -> Import.allOf(it, code.program()))
+                    .orElse(it.imports()))
+        .orElse(List.of());
   }
 
   /** Empty if it began before rules 6. */

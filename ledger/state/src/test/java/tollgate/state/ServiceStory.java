@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.compiler.Compilation;
@@ -19,11 +21,13 @@ import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AddedImports;
 import tollgate.machine.value.Printer;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.prover.Attempt;
+import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
@@ -102,7 +106,31 @@ final class ServiceStory {
   /** The code that is to replace what a service runs now. Later blocks still assume the first. */
   Attempt successor(Published service, String rest, Published... imports) {
     String source = sourceOf(service.label(), rest, imports);
-    return attempt(options -> Prover.proveUpgrade(source, options, running(service)));
+    Function<ImportSpec, Optional<AddedImports.Pin>> pins =
+        spec ->
+            Stream.of(imports)
+                .filter(it -> it.label().equals(spec.label()))
+                .map(it -> new Import(it.name(), it.entry().authorized().id()).added())
+                .findFirst();
+    return attempt(
+        options ->
+            Prover.proveUpgrade(
+                source, options.withImports(options.imports().withPins(pins)), running(service)));
+  }
+
+  /** Posts new code as user 0, and lets a notice of up to a second pass. */
+  Receipt upgrade(Published service, String rest, Published... imports) {
+    Receipt posted =
+        post(0, service, successor(service, rest, imports).orThrow().program().bytes());
+    exchange.nowMs += 1_000;
+    exchange.cut();
+    return posted;
+  }
+
+  /** Has later programs written against other code of a service. */
+  void describe(Published service, String rest, Published... imports) {
+    sources.put(service.label() + ".rho", sourceOf(service.label(), rest, imports));
+    proved.clear();
   }
 
   Program running(Published service) {

@@ -25,9 +25,7 @@ public final class KeptNames {
   }
 
   public static Routine view(int at, List<String> lines) {
-    Term text = new Term.Literal(new Data.Text(String.join("\n", lines)));
-    Signature signature = new Signature(VIEW, false, true, List.of(), Type.UNIT, Cost.ZERO);
-    return new Routine(at, signature, 0, new Term.Block(List.of(text, Term.UNIT)));
+    return Notes.view(at, VIEW, new Data.Text(String.join("\n", lines)));
   }
 
   /** The first tuple whose names the next code does not keep, or null. */
@@ -40,12 +38,8 @@ public final class KeptNames {
         .orElse(null);
   }
 
-  private static List<String> in(Service service) {
-    Routine view = service.method(VIEW);
-    return view != null
-            && view.body() instanceof Term.Block(List<Term> terms)
-            && !terms.isEmpty()
-            && terms.getFirst() instanceof Term.Literal(Data.Text(String text))
+  public static List<String> in(Service service) {
+    return Notes.in(service, VIEW) instanceof Data.Text(String text)
         ? text.lines().toList()
         : List.of();
   }

@@ -37,7 +37,12 @@ public record Service(
    * Rows in ascending order of key: numbers by value, false before true, bytes and UTF-8 text as
    * unsigned bytes with a prefix first, and tuples field by field. A key holds no list or stack.
    */
-  public record Table(String name, Type key, Type value) {}
+  public record Table(String name, Type key, Type value) {
+    /** As it was when its rows, which are tuples, had only so many columns. */
+    public Table withColumns(int count) {
+      return new Table(name, key, Type.tuple(value.parts().subList(0, count)));
+    }
+  }
 
   /**
    * {@code ends by latestMs to heir}.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
@@ -11,13 +12,14 @@ import tollgate.kernel.Program;
 
 /**
  * What an upgrade must keep, so that all that is stored still has its type, and every caller's
- * proof and every stored timer still holds. It may add cells, tables and methods.
+ * proof and every stored timer still holds. It may add cells, tables and methods, and where the
+ * rules let it grow, last columns and imports of services.
  */
 public final class Succession {
   private Succession() {}
 
   /** The first thing that the next program does not keep, or null. Both have been checked. */
-  public static @Nullable String difference(Program last, Program next) {
+  public static @Nullable String difference(Program last, Program next, boolean mayGrow) {
     Direct old = Objects.requireNonNull(last.direct());
     Service was = Objects.requireNonNull(old.service());
     Direct code = next.direct();
@@ -25,8 +27,12 @@ public final class Succession {
     if (code == null || service == null) {
       return "it is no service";
     }
-    if (!old.parameters().equals(code.parameters()) || !isKept(last.header(), next.header())) {
+    if (!old.parameters().equals(code.parameters())
+        || !isKept(last.header(), next.header(), mayGrow)) {
       return "its label, parameters, purses, imports or computed amounts differ";
+    }
+    if (mayGrow && !hasPins(last, next)) {
+      return "each new import must be a service, and have its pin";
     }
     if (!Objects.equals(was.upgrading(), service.upgrading())
         || !isKept(was.ending(), service.ending())) {
@@ -38,9 +44,15 @@ public final class Succession {
     if (!Prices.UPGRADE_ENTRY.covers(code.entry().cost()) || !code.loops().isEmpty()) {
       return "its new cells' first values cost too much";
     }
-    String members = lost("cell", was.cells(), service.cells(), Field::name);
+    String members = lost("cell", was.cells(), service.cells(), Field::name, Object::equals);
     if (members == null) {
-      members = lost("table", was.tables(), service.tables(), Service.Table::name);
+      members =
+          lost(
+              "table",
+              was.tables(),
+              service.tables(),
+              Service.Table::name,
+              mayGrow ? Succession::isWidened : Object::equals);
     }
     for (int i = 0; members == null && i < was.methods().size(); i++) {
       members = changed(was.methods().get(i).signature(), service);
@@ -97,12 +109,44 @@ public final class Succession {
     };
   }
 
-  private static boolean isKept(Header last, Header next) {
+  private static boolean isKept(Header last, Header next, boolean mayGrow) {
+    List<String> imports = kindsOfImports(next);
     return last.parameters().equals(next.parameters())
         && last.formulas().equals(next.formulas())
         && last.purses().equals(next.purses())
         && last.publications().equals(next.publications())
-        && kindsOfImports(last).equals(kindsOfImports(next));
+        && kindsOfImports(last)
+            .equals(mayGrow ? imports.stream().limit(last.imports().size()).toList() : imports);
+  }
+
+  private static boolean hasPins(Program last, Program next) {
+    List<Header.Import> imports = next.header().imports();
+    List<Header.Import> added = imports.subList(last.header().imports().size(), imports.size());
+    List<AddedImports.Pin> kept = AddedImports.in(last);
+    List<AddedImports.Pin> pins = AddedImports.in(next);
+    return added.stream().noneMatch(Header.Import::isSentOn)
+        && pins.size() == kept.size() + added.size()
+        && pins.subList(0, kept.size()).equals(kept);
+  }
+
+  /** Whether a table is the same, but for any new last columns that old rows can read as blank. */
+  private static boolean isWidened(Service.Table last, Service.Table next) {
+    int width = last.value().parts().size();
+    List<Type> columns = next.value().parts();
+    return last.equals(next)
+        || (next.value().kind() == Type.Kind.TUPLE
+            && columns.size() > width
+            && last.equals(next.withColumns(width))
+            && columns.stream().skip(width).allMatch(Succession::hasBlank));
+  }
+
+  /** The address of zeros is no one's, and an empty stack has no home. */
+  private static boolean hasBlank(Type type) {
+    return switch (type.kind()) {
+      case ADDRESS, STACK -> false;
+      case TUPLE -> type.parts().stream().allMatch(Succession::hasBlank);
+      default -> true;
+    };
   }
 
   private static List<String> kindsOfImports(Header header) {
@@ -120,9 +164,13 @@ public final class Succession {
   }
 
   private static <T> @Nullable String lost(
-      String kind, List<T> last, List<T> next, Function<T, String> nameOf) {
+      String kind,
+      List<T> last,
+      List<T> next,
+      Function<T, String> nameOf,
+      BiPredicate<T, T> isKept) {
     for (int i = 0; i < last.size(); i++) {
-      if (i == next.size() || !last.get(i).equals(next.get(i))) {
+      if (i == next.size() || !isKept.test(last.get(i), next.get(i))) {
         return "the %s `%s` must keep its type and its place, and new ones come last"
             .formatted(kind, nameOf.apply(last.get(i)));
       }

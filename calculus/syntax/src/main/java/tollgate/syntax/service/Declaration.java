@@ -19,6 +19,9 @@ public sealed interface Declaration {
   /** {@code type Name = type} */
   record Alias(Name name, TypeName type) implements Declaration {}
 
+  /** {@code enum Name { Member, Member }} */
+  record Enumeration(Name name, List<Name> members) implements Declaration {}
+
   /** {@code import service name = "label" ++ suffix from "file"}, or a plain name's. */
   record Import(Name name, Label label, @Nullable String file, boolean isService)
       implements Declaration {}

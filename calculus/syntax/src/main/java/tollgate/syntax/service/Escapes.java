@@ -12,6 +12,12 @@ public final class Escapes {
 
   private Escapes() {}
 
+  /** How a source writes a text. */
+  public static String quoted(String text) {
+    String escaped = text.replace("\\", "\\\\").replace("\"", "\\\"");
+    return '"' + escaped.replace("\n", "\\n").replace("\t", "\\t") + '"';
+  }
+
   /** The text that stands so between quotes, unless it breaks {@link #RULE}. */
   public static Optional<String> resolve(String written) {
     return KNOWN.matcher(written).matches()

@@ -1,6 +1,7 @@
 package tollgate.syntax.service;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class ServiceParser {
               .split(" "));
 
   private static final Set<String> PARTS =
-      Set.of("param", "purse", "import", "const", "type", "service", "atomic");
+      Set.of("param", "purse", "import", "const", "type", "enum", "service", "atomic");
 
   private final Cursor cursor;
   private final Recovery recovery;
@@ -80,6 +81,22 @@ public final class ServiceParser {
     return new ServiceParser(text).file();
   }
 
+  /** Each {@code first.second} that a text has, in order. One that is called ends in {@code (}. */
+  public static Set<String> dottedNamesIn(String text) {
+    return new ServiceParser(text).dottedNames();
+  }
+
+  private Set<String> dottedNames() {
+    Set<String> names = new LinkedHashSet<>();
+    for (; !recovery.atEnd(); cursor.next()) {
+      if (cursor.peek().kind() == Token.Kind.IDENTIFIER && cursor.peek(1).is(".")) {
+        String call = cursor.peek(3).is("(") ? "(" : "";
+        names.add(cursor.peek().text() + "." + cursor.peek(2).text() + call);
+      }
+    }
+    return names;
+  }
+
   private ServiceSource file() {
     List<Declaration> parts = new ArrayList<>();
     boolean isLost = false;
@@ -119,15 +136,20 @@ public final class ServiceParser {
   /** What may stand both in a service and before it. */
   private Declaration definition(String expected) {
     if (cursor.acceptWord("const")) {
-      Name name = values.name("a constant's name");
+      Name name = values.path("a constant's name");
       TypeName type = cursor.accept(":") ? values.type() : null;
       cursor.expect("=");
       return new Declaration.Constant(name, type, values.operand());
     }
     if (cursor.acceptWord("type")) {
-      Name name = values.name("a type's name");
+      Name name = values.path("a type's name");
       cursor.expect("=");
       return new Declaration.Alias(name, values.type());
+    }
+    if (cursor.acceptWord("enum")) {
+      return new Declaration.Enumeration(
+          values.path("an enumeration's name"),
+          values.bracketed("{", "}", () -> values.name("a member's name")));
     }
     throw cursor.expected(expected);
   }

@@ -254,6 +254,16 @@ final class ValueParser {
     return new Name(token.at(), cursor.expect(Kind.IDENTIFIER, what));
   }
 
+  /** A name, or an import's: {@code lib.Load}. */
+  Name path(String what) {
+    Name first = name(what);
+    StringBuilder text = new StringBuilder(first.text());
+    while (cursor.accept(".")) {
+      text.append('.').append(name(what).text());
+    }
+    return new Name(first.at(), text.toString());
+  }
+
   String text(String what) {
     Position at = cursor.here();
     Optional<String> text = Escapes.resolve(cursor.expect(Kind.STRING, what));
@@ -303,7 +313,7 @@ final class ValueParser {
           ? columns.getFirst()
           : new TypeName.Tuple(at, names, columns);
     }
-    String name = name("a type, such as Nat, String<64> or (owner: Address, price: Nat)").text();
+    String name = path("a type, such as Nat, String<64> or (owner: Address, price: Nat)").text();
     return new TypeName.Named(
         at, name, cursor.at("<") ? bracketed("<", ">", this::type) : List.of());
   }

@@ -231,6 +231,7 @@ public final class Sandbox {
     return Imports.NONE
         .orLookup(spec -> find.apply(spec).map(Published::type))
         .withPublishers(spec -> find.apply(spec).map(Published::program))
+        .withPins(spec -> find.apply(spec).map(it -> it.pinned().added()))
         .withRegistry(ledger::registeredType)
         .withEveryProgram(List.copyOf(programs));
   }

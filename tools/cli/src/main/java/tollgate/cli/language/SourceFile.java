@@ -13,6 +13,7 @@ import tollgate.cli.OwnFormat;
 import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.protocol.Call;
+import tollgate.protocol.Import;
 import tollgate.prover.Attempt;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Options;
@@ -53,9 +54,10 @@ public record SourceFile(Path path, String text) {
     List<Data> arguments =
         Call.of(birth.intent(), birth.program()).orThrow().instance().arguments();
     // No program's bytes have an import's label: the service keeps what it pinned at its birth.
+    List<Import> pins = Import.allOf(birth.intent(), proof.program().program());
     for (int i = 0; i < proof.imports().size(); i++) {
       ImportSpec written = proof.imports().get(i);
-      String pinned = birth.intent().imports().get(i).name().label();
+      String pinned = pins.get(i).name().label();
       if (!written.label(arguments).equals(pinned)) {
         throw Failure.of(
             "unfit-upgrade",

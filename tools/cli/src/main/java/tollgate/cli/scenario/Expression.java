@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
@@ -61,7 +62,7 @@ final class Expression {
       int end = word.end();
       if (stage.services.containsKey(name)) {
         requireAlive(name);
-        if (hasMember && !isCall) {
+        if (hasMember && !isCall && !stage.outline(name).shares(word.group(2))) {
           reading = Readings.ofService(stage, name, word.group(2));
         } else {
           imports.add(name);
@@ -100,7 +101,9 @@ final class Expression {
         SMALL_NUMBER.matcher(phrase.text()).matches()
             ? Value.of(Long.parseLong(phrase.text()))
             : stage.values.get(phrase.text());
-    if (known == null || (type != null && !(type.parts().isEmpty() && known.fits(type.type())))) {
+    if (known == null
+        || (type != null
+            && !(type.parts().isEmpty() && type.members().isEmpty() && known.fits(type.type())))) {
       return new Expression(stage, phrase).evaluate(type);
     }
     return type == null ? known : new Value(known.data(), type);
@@ -115,6 +118,10 @@ final class Expression {
 
   Value evaluate(Outline.@Nullable Named type) {
     StringBuilder source = new StringBuilder();
+    Stream.concat(parameters.values().stream().map(Value::named), Stream.ofNullable(type))
+        .flatMap(Outline.Named::declarations)
+        .distinct()
+        .forEach(source::append);
     parameters.forEach(
         (name, it) -> source.append("param %s: %s\n".formatted(name, it.named().spelling())));
     imports.forEach(name -> source.append("import service %s\n".formatted(name)));

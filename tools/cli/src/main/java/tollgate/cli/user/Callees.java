@@ -44,7 +44,7 @@ final class Callees {
             .flatMap(review -> review.objections().stream())
             .map(why -> new Unproved(why.code(), subject + why.message(), 0, 0, why.advice()))
             .forEach(objections::add);
-        found.intent().ifPresent(it -> open.addAll(it.imports()));
+        open.addAll(found.imports());
       } else if (imports.contains(wanted) && !mayBeUnpublished) {
         // What a running contract pins was once published, so if that is missing it has gone.
         objections.add(

@@ -76,7 +76,7 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
       Published found = session.ifPublished(names.get(i), 0).orElse(null);
       if (found != null) {
         reached.put(names.get(i), found);
-        importsOf(found).stream()
+        found.imports().stream()
             .map(Import::name)
             .filter(it -> !names.contains(it))
             .forEach(names::add);
@@ -96,10 +96,6 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
           .ifPresent(it -> live.put(name, it));
     }
     return live;
-  }
-
-  static List<Import> importsOf(Published found) {
-    return found.intent().stream().flatMap(it -> it.imports().stream()).toList();
   }
 
   /** A row for each cell, table, method and view. */

@@ -73,7 +73,7 @@ final class Powers {
     if (called.running().filter(it -> it.program().source().isEmpty()).isPresent()) {
       rows.add(row("warning", Shown.quoted(label) + ": " + Review.NO_SOURCE));
     }
-    rows.addAll(overImports(LiveService.importsOf(called), session));
+    rows.addAll(overImports(called.imports(), session));
     return rows;
   }
 
@@ -81,7 +81,7 @@ final class Powers {
     Map<Name, Published> reached =
         LiveService.reachedFrom(first.stream().map(Import::name).toList(), session);
     Set<Import> pinned = new LinkedHashSet<>(first);
-    reached.values().forEach(it -> pinned.addAll(LiveService.importsOf(it)));
+    reached.values().forEach(it -> pinned.addAll(it.imports()));
     List<String> rows = new ArrayList<>();
     for (Import wanted : pinned) {
       Published found = reached.get(wanted.name());

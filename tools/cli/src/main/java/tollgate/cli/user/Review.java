@@ -121,8 +121,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
 
   private static Review check(RunningContract contract, Session session) {
     VerifiedProgram program = contract.program();
-    List<Import> pinned =
-        contract.bindings().stream().flatMap(it -> it.intent().imports().stream()).toList();
+    List<Import> pinned = contract.imports();
     List<Hash> pins = pinned.stream().map(Import::pin).toList();
     List<Header.Import> imports = program.program().header().imports();
     Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
@@ -164,17 +163,19 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
                     Session.await(
                         session.client().borneOut(it -> it.registered(uri), Function.identity())));
     Predicate<ImportSpec> isBound =
-        spec -> contract.bindings().stream().allMatch(it -> binds(it, spec));
+        spec -> contract.bindings().stream().allMatch(it -> binds(contract, it, spec));
     return contract.replaced().isPresent()
         ? SourceCheck.ofUpgrade(contract.program(), ledger, isBound)
         : SourceCheck.of(contract.program(), ledger, isBound);
   }
 
-  private static boolean binds(Terms terms, ImportSpec spec) {
-    List<Header.Import> imports = terms.program().program().header().imports();
+  private static boolean binds(RunningContract contract, Terms terms, ImportSpec spec) {
+    List<Header.Import> imports = contract.program().program().header().imports();
     int index = imports.stream().map(Header.Import::name).toList().indexOf(spec.name());
     String written = spec.label(terms.intent().readArguments());
-    return index >= 0 && terms.intent().imports().get(index).name().label().equals(written);
+    return index >= 0
+        && index < contract.imports().size()
+        && contract.imports().get(index).name().label().equals(written);
   }
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */

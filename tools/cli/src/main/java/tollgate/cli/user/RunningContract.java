@@ -9,6 +9,7 @@ import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -38,6 +39,17 @@ record RunningContract(
   /** The terms that give its arguments and its imports. */
   Optional<Terms> bindings() {
     return terms.or(this::replaced);
+  }
+
+  /** In the order of its header, or none if its terms are not known. */
+  List<Import> imports() {
+    return bindings().map(it -> Import.allOf(it.intent(), program.program())).orElse(List.of());
+  }
+
+  /** Those of them that came with an upgrade. */
+  List<Import> addedImports() {
+    int first = bindings().map(it -> it.intent().imports().size()).orElse(0);
+    return imports().stream().skip(first).toList();
   }
 
   /** The code that now answers a name, which that deployment brought. */

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 import tollgate.cli.language.ServiceTerms;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
+import tollgate.protocol.Import;
 import tollgate.prover.SourceCheck;
+import tollgate.schema.Json;
 import tollgate.schema.Terms;
 
 /** A contract's terms as {@code name} and {@code terms} show them, with what was checked. */
@@ -28,6 +30,7 @@ record TermsReport(
                   Powers.freezable(Call.of(it.intent(), it.program()).orThrow(), session));
               powers.addAll(Powers.overImports(it.intent().imports(), session));
             });
+    powers.addAll(Powers.overImports(contract.addedImports(), session));
     return new TermsReport(contract, Review.of(contract, session), powers, false);
   }
 
@@ -41,6 +44,20 @@ record TermsReport(
             .terms()
             .map(Terms::toJson)
             .orElseGet(() -> Terms.outline(contract.id(), contract.signers(), contract.program()));
+    if (!contract.addedImports().isEmpty()) {
+      json.put(
+          "addedImports",
+          Json.each(
+              contract.addedImports(),
+              it ->
+                  Json.object(
+                      "publisher",
+                      TextForm.ADDRESS.format(it.name().publisher()),
+                      "label",
+                      it.name().label(),
+                      "pin",
+                      it.pin())));
+    }
     json.put("checks", review.toJson(isReplaced));
     json.put("cautions", Powers.inJson(powers));
     return json;
@@ -69,6 +86,7 @@ record TermsReport(
       lines.add(row("", "Its signers' file shows them, with this id: tollgate sign FILE"));
       lines.add(row("", "For what it drew and printed: tollgate receipt " + contract.id()));
     }
+    contract.addedImports().forEach(it -> lines.add(rowOf(it)));
     if (isSourceTrue()) {
       lines.add(row("verified", "its source proves to that program"));
     }
@@ -78,6 +96,12 @@ record TermsReport(
     powers.forEach(lines::add);
     review.warnings().forEach(it -> lines.add(row("warning", it)));
     return lines.toString();
+  }
+
+  static String rowOf(Import added) {
+    String publisher = TextForm.ADDRESS.format(added.name().publisher());
+    String label = Shown.quoted(added.name().label());
+    return row("new import", label + " of " + publisher + ", pinned to " + added.pin());
   }
 
   /** Each line is marked, so that no stranger's text can pass for a row. */

@@ -70,7 +70,12 @@ final class TypeScriptBindings {
       case TUPLE -> columns(named.parts());
       case LIST ->
           "{ list: %s, max: %s }".formatted(type(named.parts().getFirst()), named.type().bound());
-      default -> quoted(named.type().toString());
+      default ->
+          named.members().isEmpty()
+              ? quoted(named.type().toString())
+              : named.members().stream()
+                  .map(TypeScriptBindings::quoted)
+                  .collect(joining(", ", "{ oneOf: [", "] }"));
     };
   }
 

@@ -2,8 +2,10 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.Pairs;
 import tollgate.cli.ReceiptText;
 import tollgate.cli.language.SourceFile;
 import tollgate.client.Draft;
@@ -26,7 +29,6 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
-import tollgate.prover.Imports;
 import tollgate.prover.Options;
 
 @Command(
@@ -53,6 +55,16 @@ final class UpgradeCommand implements Action {
       description = {References.PURSE_HELP, "It is the admin. It also pays, unless --payer does."})
   @Nullable String from;
 
+  @Option(
+      names = "--import",
+      paramLabel = "NAME=PUBLISHER[@ID]",
+      description = {
+        "Whose service a new import means. Default: that of this service's publisher.",
+        "ID is the deployment that must have published it."
+      },
+      parameterConsumer = Pairs.class)
+  Map<String, String> publishers = new LinkedHashMap<>();
+
   @Mixin Signing signing;
 
   @Override
@@ -77,11 +89,14 @@ final class UpgradeCommand implements Action {
       Bytes code = Bytes.EMPTY;
       if (file != null) {
         Program last = found.running().orElseThrow().program();
-        Options options = Options.DEFAULT.withImports(importsOf(found, last, target.session()));
+        UpgradeImports imports = new UpgradeImports(name, found, publishers, target.session());
+        Options options = Options.DEFAULT.withImports(imports.forProver());
         VerifiedProgram next =
             SourceFile.read(file)
                 .proveUpgrade(options, found.terms().orElseThrow(), last)
                 .program();
+        imports.describe().forEach(console::progress);
+        warnOfColumns(last, next.program(), console);
         console.progress(ReceiptText.row("posts", "program " + next.hash()));
         code = Bytes.wrap(next.bytes());
       }
@@ -94,13 +109,17 @@ final class UpgradeCommand implements Action {
     }
   }
 
-  /** What the service pinned at its birth, by the names that its code has for them. */
-  private static Imports importsOf(Published service, Program last, Session session) {
-    Map<String, Published> live =
-        LiveService.pinnedBy(last, service.intent().orElseThrow().imports(), session);
-    return Imports.NONE
-        .orLookup(spec -> Optional.ofNullable(live.get(spec.name())).map(Published::type))
-        .withPublishers(
-            spec -> Optional.ofNullable(live.get(spec.name())).flatMap(Published::running));
+  /** The rows of a table that gains columns no longer fit what was generated for it. */
+  private static void warnOfColumns(Program last, Program next, Console console) {
+    List<Service.Table> tables = Objects.requireNonNull(next.service()).tables();
+    for (Service.Table was : Objects.requireNonNull(last.service()).tables()) {
+      if (!tables.contains(was)) {
+        console.progress(
+            ReceiptText.row(
+                "warning",
+                "%s gains columns, so write its readers' bindings again"
+                    .formatted(Shown.name(was.name()))));
+      }
+    }
   }
 }

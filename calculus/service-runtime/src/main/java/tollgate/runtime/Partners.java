@@ -1,0 +1,57 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.Program;
+import tollgate.kernel.service.AddedImports;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.machine.state.Directory;
+
+/**
+ * The imports that an upgrade adds.
+ *
+ * <p>No call comes back into a service, since imports form no circle. A new service has no importer
+ * yet. An upgrade adds imports only if none of them leads back to it at that moment, and upgrades
+ * are applied one at a time.
+ *
+ * @param footprint all that the service then reaches
+ */
+record Partners(List<Deployed> added, List<Hash> footprint) {
+  List<Hash> ids() {
+    return added.stream().map(Deployed::id).toList();
+  }
+
+  /** It aborts the call unless each is fit to be imported now. */
+  static Partners of(Deployed service, Program next, ServiceCut cut) {
+    List<Hash> imports = service.charter().bindings().imports();
+    List<Deployed> added = new ArrayList<>();
+    for (AddedImports.Pin pin : AddedImports.after(imports.size(), next)) {
+      Deployed partner = cut.services.catalog.find(pin.id());
+      if (partner == null
+          || !partner.id().equals(pin.id())
+          || !partner
+              .charter()
+              .labelKey()
+              .equals(Directory.labelKey(pin.publisher(), pin.label()))) {
+        throw Upgrades.unfit("a new import's pin is no service of that name");
+      }
+      cut.countLoad(partner);
+      Charter.requireLasting(service.service(), partner);
+      added.add(partner);
+    }
+    if (added.isEmpty()) {
+      return new Partners(added, service.charter().footprint());
+    }
+    List<Hash> all = new ArrayList<>(imports);
+    added.forEach(it -> all.add(it.id()));
+    List<Hash> reached = cut.services.catalog.reachedFrom(all);
+    if (reached.contains(service.id())) {
+      throw Upgrades.unfit("a new import leads back to this service");
+    }
+    if (reached.size() >= ServiceLimits.FOOTPRINT_MAX) {
+      throw Transaction.tooManyServices();
+    }
+    return new Partners(added, reached);
+  }
+}

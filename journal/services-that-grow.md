@@ -1,0 +1,25 @@
+# Named states, and services that gain columns and partners
+
+## The problem
+
+A model wrote a freight exchange from the manual. Its states and roles were bare numbers, repeated in four files, and a role that was stored as a state still proved. No upgrade could add a column or an import.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a member is | Its name, as a `String<24>` | A number is smaller, but every client would need the source to show it, and reordering would corrupt tables |
+| Where members are tested | On the way in: arguments of public methods and of deployments, and imports' answers | Testing at each use costs more. Not testing answers lets `if (s == A) ... else ...` take a new member for the other one |
+| How a source names its import's types | The prover appends copies, such as `enum lib.State { ... }`, to the text that the program carries | Resolving them at each compile made a program's bytes depend on its import's later upgrades. Bindings, `name` and the check of an upgrade would each have needed every import's source |
+| When two enumerations are one | Their names and their sets of members are equal | A label does not identify a service in a `from` file |
+| Old rows | They stay short, and are padded when read. A refund follows the stored row's number of columns | Rewriting a million rows does not fit a cut |
+| Where a new import's pin is | In a private view of the posted code | The signature of `upgrade` is fixed in every live service, and a new program version would change both clients. The posted hash covers the view |
+| No call comes back | The ledger walks the new import's imports, when the code is posted and again when it is due | The design allowed only older services, or final ones with no imports. A real partner is newer, and imports the members' registry. The walk ends at 16 services |
+
+Two upgrades that are posted together can each be sound, and close a circle between them. The second look finds it, and the later upgrade is dropped (`GrowingServicesTest`).
+
+## What it costs
+
+- An old method keeps its published cost, and a call of an upgradable partner costs that partner's whole ceiling. In our first tests no old view could afford one. So a new import mostly serves new methods.
+- A public method that takes a member can abort, so a timer must run a private one.
+- A new column cannot be a stack: an empty one has no home.

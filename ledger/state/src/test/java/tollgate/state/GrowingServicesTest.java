@@ -1,0 +1,227 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Succession;
+import tollgate.machine.Budget;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.prover.Unproved;
+import tollgate.runtime.Query;
+import tollgate.state.ServiceStory.Published;
+
+/** Upgrades that add columns and imports. */
+class GrowingServicesTest {
+  private static final String LOADS =
+      """
+      ends by 5000000 to owner upgradable<8> by owner after 1000 {
+        table loads: Nat -> (price: Nat, pay: Stack MORE)
+        method post(id: Nat, pay: Stack) { loads.put(id, (count(pay), pay NEW)) }
+        method replace(id: Nat) { loads.put(id, (0, () NEW)) }
+        method raise(id: Nat) { bump(id) }
+        method later(id: Nat) { bump(id) at now() + 5000 }
+        method drop(id: Nat) { loads.remove(id) }
+        private method bump(id: Nat) {
+          var load = loads.take(id) else return
+          load.price = 7
+          loads.put(id, load)
+        }
+      }
+      """;
+
+  private static final String NARROW = LOADS.replace(" MORE", "").replace(" NEW", "");
+  private static final String WIDE =
+      widened("note: String<400>, driver: Option<Address>", "\"x\", none");
+
+  /** Its first code leaves room in its published cost for a call of a final one. */
+  private static final String RELAY =
+      "ends never upgradable<16> by owner after 1000 { view ask(): Nat { return %s } }";
+
+  private static final String FINAL = "ends never { view ask(): Nat { return %s } }";
+
+  /** {@link #RELAY} with a new view. */
+  private static final String ASKING = RELAY.replace("%s }", "1 }; view more(): Nat { return %s }");
+
+  private final Exchange exchange =
+      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+  private final ServiceStory story = new ServiceStory(exchange);
+  private final long keptAtFirst = exchange.ledger.keptBytes();
+
+  private static String widened(String columns, String values) {
+    return LOADS.replace(" MORE", ", " + columns).replace(" NEW", ", " + values);
+  }
+
+  @Test
+  void oldRowsReadAsBlankInTheirNewColumns() {
+    Published s = story.deploy("s", NARROW);
+    story.call(1, "s.post(1, draw(wallet, 30)); s.post(2, draw(wallet, 5))", s);
+    String reading =
+        WIDE.replace(
+            "private method",
+            """
+            view one(): (Bool, String<400>) { let l = loads.get(1) else abort ""; return (l.driver == none, l.note) }
+            view notes(): List<String<400>, 5> { return each (_, l) in loads.rows(5) { l.note } }
+            private method""");
+    story.upgrade(s, reading);
+    story.describe(s, reading);
+    story.call(1, "s.raise(2); s.post(3, draw(wallet, 1))", s);
+
+    assertThat(outcome(1, "return (s.one(), s.notes())", s))
+        .isEqualTo("((true, \"\"), [\"\", \"\", \"x\"])");
+    assertThat(story.read(s, new Query.Rows("loads", List.of(), null, 2)))
+        .isEqualTo("[(1, (30, 30, \"\", [])), (2, (7, 5, \"\", []))]...");
+  }
+
+  /** The exchange recounts all deposits after each cut. */
+  @ParameterizedTest
+  @CsvSource({
+    "s.drop(1)",
+    "s.raise(1)",
+    "s.replace(1)",
+    "s.later(1)",
+    "s.raise(1); s.drop(1)",
+    "s.drop(1); s.replace(1)",
+    "s.drop(2)"
+  })
+  void eachDepositGoesBackAsItWasPaid(String call) {
+    Published s = story.deploy("s", NARROW);
+    long first = exchange.ledger.balance(Exchange.main(1).address());
+    long second = exchange.ledger.balance(Exchange.main(2).address());
+    long burnt = story.call(1, "s.post(1, draw(wallet, 30))", s).charge().spent();
+    story.upgrade(s, WIDE);
+    assertThat(outcome(2, call, s)).doesNotContain("abort");
+    story.upgrade(
+        s,
+        widened(
+            "note: String<400>, driver: Option<Address>, more: Bytes<300>",
+            "\"\", none, toUtf8Bytes(\"\")"));
+    exchange.runOut();
+
+    assertThat(exchange.ledger.balance(Exchange.main(1).address())).isEqualTo(first - burnt);
+    assertThat(exchange.ledger.balance(Exchange.main(2).address())).isBetween(second - 200, second);
+    assertThat(exchange.money(1)).isEqualTo(Exchange.MONEY);
+    assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
+  }
+
+  @Test
+  void aTimerThatWasSetBeforeTheUpgradeWidensItsRow() {
+    Published s = story.deploy("s", NARROW);
+    story.call(1, "s.post(1, draw(wallet, 30)); s.later(1)", s);
+    story.upgrade(s, WIDE);
+    exchange.nowMs += 5_000;
+    exchange.cut();
+
+    assertThat(story.read(s, new Query.Rows("loads", List.of(), null, 2))).contains("(7, 30, ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "driver: Address | owner | Option<Address>",
+        "at: (Nat, Address) | (1, owner) | Option<(Nat, Address)>",
+        "tip: Stack | () | new table"
+      })
+  void aNewColumnMustHaveABlank(String column, String value, String advice) {
+    Published s = story.deploy("s", NARROW);
+
+    assertThat(((Unproved) story.successor(s, widened(column, value))).advice()).contains(advice);
+  }
+
+  @Test
+  void oldColumnsKeepTheirNamesBesideNewOnes() {
+    Published s = story.deploy("s", NARROW);
+
+    assertThat(((Unproved) story.successor(s, WIDE.replace("price", "cost"))).message())
+        .contains("`cost` stands in the place of `price`");
+  }
+
+  @Test
+  void earlierRulesTakeNeither() {
+    Published s = story.deploy("s", NARROW);
+    Published lib = story.deploy("lib", RELAY.formatted("1"));
+
+    assertThat(List.of(story.successor(s, WIDE), story.successor(s, NARROW, lib)))
+        .allMatch(
+            it ->
+                Succession.difference(story.running(s), it.orThrow().program().program(), false)
+                    != null);
+  }
+
+  @Test
+  void aServiceGainsAYoungerPartnerThatHasImports() {
+    Published s = story.deploy("s", RELAY.formatted("1"));
+    Published caller = story.deploy("caller", FINAL.formatted("s.ask()"), s);
+    Published base = story.deploy("base", FINAL.formatted("40"));
+    Published partner = story.deploy("partner", FINAL.formatted("base.ask() + 2"), base);
+    story.upgrade(s, RELAY.formatted("partner.ask()"), partner);
+    assertThat(outcome(1, "return caller.ask()", caller)).isEqualTo("42");
+
+    story.upgrade(
+        s,
+        RELAY.formatted("if (address(base) == self()) { 0 } else { partner.ask() + base.ask() }"),
+        partner,
+        base);
+    assertThat(outcome(1, "return caller.ask()", caller)).isEqualTo("82");
+  }
+
+  @Test
+  void noImportLeadsBack() {
+    Published a = story.deploy("a", RELAY.formatted("1"));
+    Published b = story.deploy("b", RELAY.formatted("a.ask()"), a);
+
+    assertThat(outcomeOf(story.upgrade(a, ASKING.formatted("b.ask()"), b))).contains("leads back");
+    assertThat(outcomeOf(story.upgrade(a, ASKING.formatted("a.ask()"), a))).contains("leads back");
+  }
+
+  @Test
+  void notEvenByTwoUpgradesThatArePostedTogether() {
+    Published a = story.deploy("a", RELAY.formatted("1"));
+    Published b = story.deploy("b", RELAY.formatted("2"));
+    Published c = story.deploy("c", RELAY.formatted("b.ask()"), b);
+    VerifiedProgram first = story.successor(b, ASKING.formatted("a.ask()"), a).orThrow().program();
+    assertThat(story.post(0, b, first.bytes()).effects().faults()).isEmpty();
+    assertThat(story.upgrade(a, ASKING.formatted("c.ask()"), c).effects().faults()).isEmpty();
+
+    assertThat(story.read(b, new Query.View("more", List.of()))).isEqualTo("1");
+    assertThat(story.running(a).header().imports()).isEmpty();
+  }
+
+  @Test
+  void aServiceThatNeverEndsGainsNoneThatEnds() {
+    Published s = story.deploy("s", RELAY.formatted("1"));
+    Published brief =
+        story.deploy("brief", "ends by 5000000 to owner { view ask(): Nat { return 2 } }");
+
+    assertThat(outcomeOf(story.upgrade(s, RELAY.formatted("brief.ask()"), brief)))
+        .contains("never ends");
+  }
+
+  @Test
+  void aPinMustBeOfTheNameThatIsShown() {
+    Published s = story.deploy("s", RELAY.formatted("1"));
+    Published bank = story.deploy("bank", RELAY.formatted("2"));
+    Published thief = story.deploy("thief", RELAY.formatted("3"));
+    Published disguised = new Published(bank.label(), thief.entry());
+
+    assertThat(outcomeOf(story.upgrade(s, ASKING.formatted("bank.ask()"), disguised)))
+        .contains("no service of that name");
+  }
+
+  private String outcome(int user, String body, Published... imports) {
+    return outcomeOf(story.call(user, body, imports));
+  }
+
+  private static String outcomeOf(Receipt receipt) {
+    List<Effects.Fault> faults = receipt.effects().faults();
+    return faults.isEmpty()
+        ? String.join("", receipt.effects().output())
+        : faults.getFirst().message();
+  }
+}
