@@ -40,6 +40,7 @@
 - [Books that add up](books-from-items.md)
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
+- [Passkeys, P-256 and outside signers](passkeys.md)
 - [Ceilings, bound purses and co-signing](ceilings-and-bound-purses.md)
 - [One deposit for all that is kept](deposit.md)
 - [Lending room: a run that outgrows its deposit waits](lending-room.md)

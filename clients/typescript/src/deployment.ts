@@ -2,9 +2,16 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { base64, utf8 } from "@scure/base";
 import { type Clauses, countClauses, decodeClauses, encodeClauses, keysOf } from "./clauses.js";
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { ENVELOPE_BYTES_MAX } from "./credential.js";
 import { type Data, decodeArguments } from "./data.js";
 import { Json } from "./json.js";
-import { type PublicKey, SIGNATURE_BYTES, type Signer, type SigningKey, verifies } from "./key.js";
+import {
+  type PublicKey,
+  SIGNATURE_BYTES,
+  type Signer,
+  type SigningKey,
+  userSigned,
+} from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
 import { excess, excessInAnyRole, isSponsor, overLimit } from "./sponsorship.js";
@@ -13,6 +20,8 @@ import { toPublicKey } from "./text.js";
 const VERSION = 1;
 /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
 const CLAUSES_VERSION = 2;
+/** The tag of a signature by a P-256 key or a passkey. None has 0, and one by Ed25519 has 1. */
+const ENVELOPE = 2;
 const FORMAT = "tollgate-deployment";
 const BYTES_MAX = 64 * 1024;
 const SIGNERS_MAX = 16;
@@ -104,9 +113,7 @@ export class Deployment {
   static fromBytes(bytes: Uint8Array): Deployment {
     const deployment = Decoder.whole(bytes, (from) => {
       const intent = decodeIntent(from);
-      const signatures = keysOf(intent).map(() =>
-        from.bool() ? from.raw(SIGNATURE_BYTES) : undefined,
-      );
+      const signatures = keysOf(intent).map(() => decodeSignature(from));
       return new Deployment(intent, signatures, from.bytes(), undefined, "received");
     });
     demand(equalBytes(deployment.toBytes(), bytes), "the deployment is not in its one encoding");
@@ -132,7 +139,8 @@ export class Deployment {
   toBytes(): Uint8Array {
     const out = encodeIntent(this.intent, new Encoder());
     for (const signature of this.signatures) {
-      out.bool(signature !== undefined).raw(signature ?? new Uint8Array());
+      if (signature && signature.length > SIGNATURE_BYTES) out.u8(ENVELOPE).bytes(signature);
+      else out.bool(signature !== undefined).raw(signature ?? new Uint8Array());
     }
     return out.bytes(this.program).toBytes();
   }
@@ -225,7 +233,7 @@ export class Deployment {
       epoch === network.epoch &&
       purses.every((purse) => purse.allows(signers, program)) &&
       keysOf(this.intent).every((key, i) =>
-        verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
+        userSigned(key, this.statement, this.signatures[i] ?? new Uint8Array()),
       )
     );
   }
@@ -260,7 +268,7 @@ export class Deployment {
   }
 
   #demandSignature(key: PublicKey, signature: Uint8Array): void {
-    demand(verifies(key, this.statement, signature), `that is no signature by key ${key}`);
+    demand(userSigned(key, this.statement, signature), `that is no signature by key ${key}`);
   }
 
   #placeOf(key: PublicKey): number {
@@ -278,6 +286,15 @@ export class Deployment {
       this.origin,
     );
   }
+}
+
+function decodeSignature(from: Decoder): Uint8Array | undefined {
+  const form = from.u8();
+  demand(form <= ENVELOPE, "a signature has an unknown form");
+  if (form !== ENVELOPE) return form === 0 ? undefined : from.raw(SIGNATURE_BYTES);
+  const envelope = from.bytes();
+  demand(envelope.length <= ENVELOPE_BYTES_MAX, "a signature's envelope is too long");
+  return envelope;
 }
 
 function demandOnlyFuel(more: string | undefined): void {

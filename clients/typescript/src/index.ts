@@ -28,7 +28,8 @@ export {
 export type { News, Subject } from "./events.js";
 export type { Held, PageHeight, When } from "./heights.js";
 export type { History } from "./history.js";
-export { type PublicKey, type Signer, SigningKey } from "./key.js";
+export { p256Signer, type PublicKey, type Signer, SigningKey } from "./key.js";
+export { Passkey, type SavedPasskey } from "./passkey.js";
 export { type AssetFlow, type Item, itemsOf, TOKEN } from "./items.js";
 export type { Method, MethodCall } from "./method.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";

@@ -1,14 +1,16 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { p256 } from "@noble/curves/nist.js";
 import { bytesToNumberLE, equalBytes } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
 import { hex, utf8 } from "@scure/base";
 import { demand, type Hash } from "./codec.js";
+import { envelopeOf, envelopeVerifies, nameOf, POINT_BYTES } from "./credential.js";
 import { Json } from "./json.js";
 import { platform } from "./platform.js";
 import { toPublicKey } from "./text.js";
 
-/** An Ed25519 public key, in hexadecimal. */
+/** An Ed25519 public key, or the name of a P-256 key or a passkey, in hexadecimal. */
 export type PublicKey = Hash;
 
 export const SIGNATURE_BYTES = 64;
@@ -20,21 +22,34 @@ export interface Signer {
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
-/** An Ed25519 private key. Logging it or turning it into JSON shows only the public half. */
+/** An Ed25519 or P-256 private key. Logging it or turning it into JSON shows only the public half. */
 export class SigningKey implements Signer {
   readonly publicKey: PublicKey;
   readonly #sign: (message: Uint8Array) => Uint8Array;
 
-  constructor(seed: Uint8Array) {
+  /** P-256 needs rules 8. */
+  constructor(seed: Uint8Array, kind: "ed25519" | "p256" = "ed25519") {
     demand(seed.length === SEED_BYTES, `a private key has 32 bytes, not ${seed.length}`);
-    this.#sign = platform.signer(seed);
-    this.publicKey = hex.encode(ed25519.getPublicKey(seed));
+    if (kind === "p256") {
+      const secret = Uint8Array.from(seed);
+      const point = p256.getPublicKey(secret, false).slice(-POINT_BYTES);
+      this.#sign = (message) => envelopeOf(point, p256.sign(message, secret));
+      this.publicKey = nameOf(point);
+    } else {
+      this.#sign = platform.signer(seed);
+      this.publicKey = hex.encode(ed25519.getPublicKey(seed));
+    }
   }
 
   /** Reads the text of a file from `tollgate key new`. */
   static parse(text: string): SigningKey {
     const json = Json.parseFile(text, "tollgate-key");
-    const key = new SigningKey(json.get("seed").hex());
+    const kind = json.find("kind")?.text();
+    demand(
+      kind === undefined || kind === "p256",
+      "that key file holds no secret that this can use",
+    );
+    const key = new SigningKey(json.get(kind ? "secret" : "seed").hex(), kind);
     demand(key.publicKey === toPublicKey(json.get("publicKey").text()), "the key file is damaged");
     return key;
   }
@@ -47,6 +62,31 @@ export class SigningKey implements Signer {
   sign(message: Uint8Array): Uint8Array {
     return this.#sign(message);
   }
+}
+
+/**
+ * A P-256 key that WebCrypto or a key service keeps. It needs rules 8.
+ *
+ * @param publicKey an uncompressed point, alone or at the end of its DER
+ * @param sign gives ECDSA with SHA-256, in 64 bytes or in DER
+ */
+export function p256Signer(publicKey: Uint8Array, sign: Signer["sign"]): Signer {
+  const point = p256.Point.fromBytes(publicKey.slice(-1 - POINT_BYTES))
+    .toBytes(false)
+    .slice(1);
+  return {
+    publicKey: nameOf(point),
+    sign: async (message) => envelopeOf(point, await sign(message)),
+  };
+}
+
+/** Whether a deployment's signature holds, by a key of any kind. */
+export function userSigned(key: PublicKey, message: Uint8Array, signature: Uint8Array): boolean {
+  return (signature.length > SIGNATURE_BYTES ? envelopeVerifies : verifies)(
+    key,
+    message,
+    signature,
+  );
 }
 
 /**

@@ -10,6 +10,7 @@ import {
   Client,
   replaceOwners,
   Deployment,
+  p256Signer,
   Purse,
   SigningKey,
   SPONSORED_TOKENS,
@@ -146,6 +147,28 @@ test("an account keeps its address while its keys change", async () => {
     purses: { payer: Purse.of(c) },
   });
   assert.throws(() => lent.sponsoredBy(c), /a sponsor gives only/);
+});
+
+test("a P-256 key signs from its file, and from WebCrypto", async () => {
+  await net.run("key", "new", "card.key", "--kind", "p256");
+  const pair = await crypto.subtle.generateKey({ name: "ECDSA", namedCurve: "P-256" }, false, [
+    "sign",
+  ]);
+  const outside = p256Signer(
+    new Uint8Array(await crypto.subtle.exportKey("spki", pair.publicKey)),
+    async (message) =>
+      new Uint8Array(
+        await crypto.subtle.sign(
+          { name: "ECDSA", hash: "SHA-256" },
+          pair.privateKey,
+          Uint8Array.from(message),
+        ),
+      ),
+  );
+  const first = Account.first(SigningKey.development(24));
+  const next = first.withOwners([SigningKey.parse(net.read("card.key")), outside], 2);
+  const change = await replaceOwners(net.network, first, next).signedWith(outside);
+  assert.equal((await net.submit(Deployment.parse(change.toText()))).status, "executed");
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {

@@ -10,7 +10,7 @@ import {
 } from "@tollgate/client";
 import bindings from "./board.bindings.js";
 import { Outbox } from "./outbox.js";
-import { ownKey } from "./own-key.js";
+import { currentKey, waysIn } from "./sign-in.js";
 
 const RETRY_MS = 1_000;
 const DOUBLE_CLICK_MS = 1_000;
@@ -28,7 +28,7 @@ const board = await retrying(() =>
 );
 const { methods, tables } = board;
 const { dollar } = setup;
-const key = await ownKey();
+const key = await currentKey();
 const me = formatAddress(Purse.of(key).address);
 const sponsored = { signers: [key], purses: { payer: operator } } as const;
 
@@ -153,6 +153,14 @@ async function refresh(minHeight: number): Promise<number> {
 }
 
 show("me", me);
+show(
+  "sign-in",
+  ...Object.entries(waysIn(key)).map(([label, enter]) => {
+    const onclick = () =>
+      void enter().catch((thrown: unknown) => show("status", messageOf(thrown)));
+    return Object.assign(element("button", label), { onclick });
+  }),
+);
 controls.disabled = false;
 onSubmit("post", (field) =>
   methods.post(

@@ -70,5 +70,6 @@ const server = createServer((request, response) => {
   else reply(body === undefined ? 404 : 200, body);
 });
 server.listen(Number(port), "127.0.0.1", () => {
-  console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  // A passkey belongs to a name, never to a numeric address.
+  console.log(`http://localhost:${(server.address() as AddressInfo).port}`);
 });

@@ -136,6 +136,52 @@ test("carriers with no tokens bid, see each other's bids come, and one is paid",
   await rival.locator("#mine li").waitFor({ state: "detached" });
 });
 
+test("a carrier bids with a passkey and no tokens, and finds the bid on another device", async (t) => {
+  const device = async () => {
+    const page = await visitor(t);
+    const session = await page.context().newCDPSession(page);
+    await session.send("WebAuthn.enable");
+    const { authenticatorId } = await session.send("WebAuthn.addVirtualAuthenticator", {
+      options: {
+        protocol: "ctap2",
+        transport: "internal",
+        hasResidentKey: true,
+        hasUserVerification: true,
+        isUserVerified: true,
+      },
+    });
+    return { page, session, authenticatorId };
+  };
+  const enter = async (page: Page, name: string) => {
+    await page.getByRole("button", { name }).click();
+    await page.getByRole("button", { name: "Sign out" }).waitFor();
+    return addressOf(page);
+  };
+  const [phone, laptop] = [await device(), await device()];
+  const guest = await addressOf(phone.page);
+  const carrier = await enter(phone.page, "Create a passkey");
+  assert.notEqual(carrier, guest);
+  const shipper = await shipperWith(t, 100);
+  await submit(shipper, "post", { route: "by passkey", budget: "90" }, /^executed/);
+  const [load = ""] = /\d+/.exec(await shipper.getByText("by passkey").innerText()) ?? [];
+  await submit(phone.page, "bid", { load, price: "70" }, /^executed/);
+
+  const { credentials } = await phone.session.send("WebAuthn.getCredentials", {
+    authenticatorId: phone.authenticatorId,
+  });
+  const { session, authenticatorId, page } = laptop;
+  for (const credential of credentials)
+    await session.send("WebAuthn.addCredential", { authenticatorId, credential });
+  assert.equal(await enter(page, "Sign in with a passkey"), carrier);
+  await page.getByText(`70 on load ${load}`).waitFor();
+  await shipper.getByText("70 from tg1").getByRole("button", { name: "Award" }).click();
+  await page.locator("#dollars", { hasText: /^70$/ }).waitFor();
+  await submit(page, "bid", { load: "0", price: "1" }, /^aborted/);
+
+  await session.send("WebAuthn.setUserVerified", { authenticatorId, isUserVerified: false });
+  await submit(page, "bid", { load: "0", price: "1" }, /not allowed/);
+});
+
 async function shipperWith(t: TestContext, dollars: number): Promise<Page> {
   const page = await visitor(t);
   const to = `--arg=to=${await addressOf(page)}`;

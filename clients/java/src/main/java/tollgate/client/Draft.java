@@ -14,7 +14,7 @@ import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
@@ -47,8 +47,8 @@ public final class Draft {
   private final Map<String, Purse> purses = new HashMap<>();
   private final Map<String, Import> imports = new HashMap<>();
   private final List<PublicKey> signers = new ArrayList<>();
-  private final List<SigningKey> keys = new ArrayList<>();
-  private final List<SigningKey> funders = new ArrayList<>();
+  private final List<UserKey> keys = new ArrayList<>();
+  private final List<UserKey> funders = new ArrayList<>();
   private final List<Signatory> accounts = new ArrayList<>();
   private final List<PublicKey> willing = new ArrayList<>();
   private @Nullable Signatory change;
@@ -73,7 +73,7 @@ public final class Draft {
    * Adds a signer whose key is at hand. The first signer is the caller. One who pays for another's
    * call gives only fuel and deposit, as with {@link Deployment#sponsoredBy}.
    */
-  public Draft signedBy(SigningKey key) {
+  public Draft signedBy(UserKey key) {
     keys.add(key);
     return coSigner(key.publicKey());
   }
@@ -108,7 +108,7 @@ public final class Draft {
   }
 
   /** Adds a sponsor who also agrees to what the program draws from their purses. */
-  public Draft fundedBy(SigningKey key) {
+  public Draft fundedBy(UserKey key) {
     funders.add(key);
     return coSigner(key.publicKey());
   }
@@ -292,10 +292,10 @@ public final class Draft {
       CallChecks.require(call, supply, known);
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
-    for (SigningKey key : keys) {
+    for (UserKey key : keys) {
       deployment = intent.keys().contains(key.publicKey()) ? deployment.signedBy(key) : deployment;
     }
-    for (SigningKey key : funders) {
+    for (UserKey key : funders) {
       deployment = deployment.fundedBy(key);
     }
     var _ = Deployment.read(deployment.toBytes()).orThrow();

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
@@ -18,13 +18,12 @@ import tollgate.protocol.Owners;
  *
  * @param accounts the owners whose own keys have been replaced
  */
-public record Signatory(Owners owners, List<SigningKey> keys, List<Signatory> accounts) {
+public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accounts) {
   public Signatory {
     keys = List.copyOf(keys);
     accounts = List.copyOf(accounts);
     for (PublicKey key :
-        Stream.concat(
-                keys.stream().map(SigningKey::publicKey), accounts.stream().map(Signatory::name))
+        Stream.concat(keys.stream().map(UserKey::publicKey), accounts.stream().map(Signatory::name))
             .toList()) {
       if (owners.find(key).isEmpty()) {
         throw new MalformedException("key " + key.toText() + " is no owner of that account");
@@ -35,18 +34,18 @@ public record Signatory(Owners owners, List<SigningKey> keys, List<Signatory> ac
     }
   }
 
-  public Signatory(Owners owners, List<SigningKey> keys) {
+  public Signatory(Owners owners, List<UserKey> keys) {
     this(owners, keys, List.of());
   }
 
   /** A key that signs for itself. */
-  public static Signatory of(SigningKey key) {
+  public static Signatory of(UserKey key) {
     return new Signatory(Owners.first(key.publicKey()), List.of(key));
   }
 
   /** An account and some of its owners, each a key or an account. */
   public static Signatory of(Owners owners, List<Signatory> atHand) {
-    List<SigningKey> keys = new ArrayList<>();
+    List<UserKey> keys = new ArrayList<>();
     List<Signatory> accounts = new ArrayList<>();
     for (Signatory owner : atHand) {
       if (owner.owners.version() == 0) {
@@ -64,7 +63,7 @@ public record Signatory(Owners owners, List<SigningKey> keys, List<Signatory> ac
   }
 
   /** With those that sign in the place of an owner. */
-  public List<SigningKey> allKeys() {
+  public List<UserKey> allKeys() {
     return Stream.concat(keys.stream(), accounts.stream().flatMap(it -> it.allKeys().stream()))
         .toList();
   }

@@ -54,6 +54,10 @@ final class LaneScheduler {
     int lackingCount = 0;
     for (int place = from; place < to; place++) {
       Signed signed = all.get(place);
+      if (Credential.isEnvelope(signed.signature())) {
+        valid.set(place, signed.isValid());
+        continue;
+      }
       // A key that has a table has signed validly, so it has passed the checks on keys.
       double[] table = kept.get(signed.key());
       if (table == null && signed.key().mayVerify(signed.signature().array())) {

@@ -17,7 +17,7 @@ import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 
 /**
- * An Ed25519 public key.
+ * An Ed25519 public key. Among users, it may also be the name of a {@link Credential}.
  *
  * <p>Libraries disagree on which signatures are valid, and validators must not. The rule here is:
  * the cofactorless equation; canonical S, R and key; and no key of small order. AWS-LC supplies the
@@ -27,7 +27,7 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
   public static final int BYTES = 32;
   public static final int SIGNATURE_BYTES = 64;
 
-  private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
+  static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
   private static final BigInteger ORDER_EIGHT_Y =
       new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
   private static final Set<BigInteger> SMALL_ORDER_YS =

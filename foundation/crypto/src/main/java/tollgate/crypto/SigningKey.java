@@ -6,7 +6,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 
 /** An Ed25519 private key: the 32-byte seed of RFC 8032. */
-public final class SigningKey {
+public final class SigningKey implements UserKey {
   public static final int SEED_BYTES = 32;
 
   private final byte[] seed;
@@ -32,10 +32,12 @@ public final class SigningKey {
     return seed.clone();
   }
 
+  @Override
   public PublicKey publicKey() {
     return publicKey;
   }
 
+  @Override
   public byte[] sign(byte[] message) {
     byte[] signature = new byte[PublicKey.SIGNATURE_BYTES];
     Ed25519.sign(seed, 0, publicKey.bytes().array(), 0, message, 0, message.length, signature, 0);

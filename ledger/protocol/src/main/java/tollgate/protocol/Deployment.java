@@ -11,8 +11,10 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Credential;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.Signed;
+import tollgate.crypto.UserKey;
 
 /**
  * An intent, the signatures gathered so far, and perhaps the program's bytes. Nothing here has been
@@ -24,6 +26,9 @@ public final class Deployment {
 
   /** What a sponsor puts up at most for one deployment, unless it names another sum. */
   public static final long SPONSORED_TOKENS = 10_000;
+
+  /** The tag of a signature by a {@link Credential}. None has 0, and one by Ed25519 has 1. */
+  private static final int ENVELOPE = 2;
 
   private enum Origin {
     OWN,
@@ -82,7 +87,7 @@ public final class Deployment {
     Hash id = in.hashSince(start, Intent.HASH_TAG);
     Bytes[] signatures = new Bytes[intent.keys().size()];
     for (int i = 0; i < signatures.length; i++) {
-      signatures[i] = in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY;
+      signatures[i] = decodeSignature(in);
     }
     byte[] program = in.bytes(BYTES_MAX);
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
@@ -94,10 +99,25 @@ public final class Deployment {
         Origin.RECEIVED);
   }
 
+  private static Bytes decodeSignature(Decoder in) {
+    int form = in.u8();
+    Require.that(form <= ENVELOPE, "a signature has an unknown form");
+    if (form != ENVELOPE) {
+      return form == 0 ? Bytes.EMPTY : Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES));
+    }
+    Bytes envelope = Bytes.wrap(in.bytes(Credential.ENVELOPE_BYTES_MAX));
+    Require.that(Credential.isEnvelope(envelope), "a signature's envelope is too short");
+    return envelope;
+  }
+
   public Encoder encode(Encoder out) {
     intent.encode(out);
     for (Bytes signature : signatures) {
-      out.bool(signature.length() > 0).raw(signature.array());
+      if (Credential.isEnvelope(signature)) {
+        out.u8(ENVELOPE).bytes(signature.array());
+      } else {
+        out.bool(signature.length() > 0).raw(signature.array());
+      }
     }
     return out.bytes(programBytes.array());
   }
@@ -122,6 +142,24 @@ public final class Deployment {
   /** The address of the purse that pays the fuel. Anyone can claim any, until it is authorized. */
   public Hash payer() {
     return intent.purses().getFirst().address();
+  }
+
+  /** That of its intent, but only those who read version 2 can read an envelope. */
+  public int version() {
+    return envelopes() > 0 ? Intent.CLAUSES_VERSION : intent.version();
+  }
+
+  /** How many Ed25519 signatures take as long to verify as its own. */
+  public int signatureWeight() {
+    return signatures.size() + (Credential.WEIGHT - 1) * envelopes();
+  }
+
+  private int envelopes() {
+    int count = 0;
+    for (Bytes signature : signatures) {
+      count += Credential.isEnvelope(signature) ? 1 : 0;
+    }
+    return count;
   }
 
   public Window window() {
@@ -153,7 +191,7 @@ public final class Deployment {
    * A key that pays for another's call signs only as {@link #sponsoredBy} does. To a deployment
    * that was read from bytes, any key gives only that, or its share in a joint purse.
    */
-  public Deployment signedBy(SigningKey key) {
+  public Deployment signedBy(UserKey key) {
     if (Sponsorship.isSponsor(intent, key.publicKey())) {
       return sponsoredBy(key);
     }
@@ -164,7 +202,7 @@ public final class Deployment {
   }
 
   /** Signs for the fuel and the deposit alone, up to {@link #SPONSORED_TOKENS}. */
-  public Deployment sponsoredBy(SigningKey key) {
+  public Deployment sponsoredBy(UserKey key) {
     return sponsoredBy(key, SPONSORED_TOKENS);
   }
 
@@ -175,7 +213,7 @@ public final class Deployment {
    * @throws MalformedException if it would draw on a purse of that key's, or speak for it, or has
    *     no ceiling as low as that
    */
-  public Deployment sponsoredBy(SigningKey key, long tokensMax) {
+  public Deployment sponsoredBy(UserKey key, long tokensMax) {
     requireOnlyFuel(Sponsorship.excess(this, key.publicKey()));
     Require.that(
         intent.ceiling().orElse(Long.MAX_VALUE) <= tokensMax,
@@ -197,7 +235,7 @@ public final class Deployment {
    *
    * @throws MalformedException if it was read from bytes, and its program has not been checked
    */
-  public Deployment fundedBy(SigningKey key) {
+  public Deployment fundedBy(UserKey key) {
     Require.that(
         origin != Origin.RECEIVED,
         "this deployment was written elsewhere, and its program may be unsafe. Sign what Draft.checked(deployment) returns, or waive the checks with allowingFaults()");
@@ -211,8 +249,9 @@ public final class Deployment {
         : this;
   }
 
-  private Deployment withSignatureOf(SigningKey key) {
-    return withSignature(key.publicKey(), Bytes.wrap(key.sign(statement().toBytes())));
+  private Deployment withSignatureOf(UserKey key) {
+    return withSignature(
+        key.publicKey(), Bytes.wrap(key.sign(statement().toBytes(), this::toBytes)));
   }
 
   /** Adds one signature that was made elsewhere, unchecked. */
@@ -221,7 +260,10 @@ public final class Deployment {
     if (index < 0) {
       throw new MalformedException("key " + signer + " is not a signer of this deployment");
     }
-    Require.that(signature.length() == PublicKey.SIGNATURE_BYTES, "a signature has 64 bytes");
+    Require.that(
+        signature.length() >= PublicKey.SIGNATURE_BYTES
+            && signature.length() <= Credential.ENVELOPE_BYTES_MAX,
+        "a signature has from 64 to 1,024 bytes");
     List<Bytes> gathered = new ArrayList<>(signatures);
     gathered.set(index, signature);
     return new Deployment(intent, gathered, programBytes, id, origin);
@@ -237,10 +279,10 @@ public final class Deployment {
 
   /** The signers in whose place stands a signature that does not hold. */
   public List<PublicKey> falseSigners() {
-    byte[] statement = statement().toBytes();
+    Bytes statement = Bytes.wrap(statement().toBytes());
     return IntStream.range(0, signatures.size())
         .filter(i -> signatures.get(i).length() > 0)
-        .filter(i -> !intent.keys().get(i).verifies(statement, signatures.get(i).array()))
+        .filter(i -> !new Signed(intent.keys().get(i), statement, signatures.get(i)).isValid())
         .mapToObj(intent.keys()::get)
         .toList();
   }

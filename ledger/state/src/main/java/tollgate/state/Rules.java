@@ -29,7 +29,7 @@ public interface Rules {
   /** Whether the release that these rules came with could not read an entry. */
   default boolean isTooNew(CheckedCut.Entry entry) {
     VerifiedProgram program = entry.attached();
-    return entry.authorized().deployment().intent().version() > intentVersionMax()
+    return entry.authorized().deployment().version() > intentVersionMax()
         || (program != null && program.version() > programVersionMax());
   }
 

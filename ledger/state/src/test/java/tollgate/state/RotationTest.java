@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.crypto.P256Key;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.Data;
@@ -200,6 +201,32 @@ class RotationTest {
     CheckedCut.Entry revocation = change(second.keys(), to(second, 2, 11, 12, 13));
     small.cut(revocation);
     assertThat(small.fate(revocation)).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void aP256KeySignsFromRules8On() {
+    P256Key key = new P256Key(Hash.ofText("phone").toBytes());
+    Exchange old = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    CheckedCut.Entry plain = exchange.deploy(USER, EmptyBlock.PROGRAM, it -> it);
+    Intent intent =
+        Intent.builder(
+                intentOf(plain).domain(), EmptyBlock.PROGRAM.hash(), intentOf(plain).window(), 0)
+            .signer(FIRST.name())
+            .signer(key.publicKey())
+            .purse(Exchange.main(USER))
+            .build();
+    Deployment both =
+        Deployment.unsigned(intent)
+            .withProgram(Bytes.wrap(EmptyBlock.PROGRAM.bytes()))
+            .signedBy(key(USER))
+            .signedBy(key);
+    CheckedCut.Entry entry =
+        new CheckedCut.Entry(
+            Authorized.check(Deployment.read(both.toBytes()).orThrow(), intent.domain()).orThrow(),
+            EmptyBlock.PROGRAM);
+    assertThat(dropped(old.cut(entry))).containsExactly(Dropped.Reason.INVALID);
+    exchange.cut(entry);
+    assertThat(exchange.fate(entry)).isEqualTo("EXECUTED");
   }
 
   @Test

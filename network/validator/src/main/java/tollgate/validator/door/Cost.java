@@ -41,7 +41,7 @@ final class Cost {
   static long of(Deployment deployment, int bytes, long bound, boolean isNew) {
     int programBytes = programBytes(deployment);
     return BASE
-        + PER_SIGNATURE * deployment.intent().keys().size()
+        + PER_SIGNATURE * deployment.signatureWeight()
         + (bytes - programBytes) / BYTES_PER_UNIT
         + ofSteps(bound)
         + (isNew ? ofProgram(programBytes) : 0);

@@ -23,9 +23,9 @@ public final class LaterRules {
           "under this network's rules %d a validity window lasts at most %d minutes"
               .formatted(rules.version(), rules.windowMsMax() / 60_000));
     }
-    if (deployment.intent().version() > rules.intentVersionMax()) {
+    if (deployment.version() > rules.intentVersionMax()) {
       return notYet(
-          "it has a ceiling or names an account's owners, which this network's rules %d do not read"
+          "it has a ceiling, an account's owners or a P-256 signature, which this network's rules %d do not read"
               .formatted(rules.version()));
     }
     int version =

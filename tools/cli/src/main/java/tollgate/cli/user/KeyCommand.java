@@ -4,10 +4,13 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
@@ -24,9 +27,37 @@ final class KeyCommand {
     @Parameters(paramLabel = "FILE", description = "It must not exist yet.")
     Path file;
 
+    @Option(
+        names = "--kind",
+        paramLabel = "KIND",
+        description = "ed25519, the default, or p256, which needs rules 8.")
+    @Nullable String kind;
+
+    @Option(
+        names = "--signer",
+        paramLabel = "PROGRAM",
+        description = "Make no key, but a file that has this program sign, as for a key service.")
+    @Nullable Path signer;
+
     @Override
     public int run(Console console) throws IOException {
-      PublicKey key = KeyFile.create(file).publicKey();
+      if (signer != null && kind != null) {
+        throw Failure.usage("a signer's key has its own kind, so --kind does not go with it");
+      }
+      if (signer != null) {
+        return show(
+            console,
+            "Wrote " + file + ", which holds no secret.",
+            KeyFile.create(file, SignerProgram.of(signer)).publicKey());
+      }
+      KeyFile.Kind chosen =
+          switch (kind) {
+            case "p256" -> KeyFile.Kind.P256;
+            case "ed25519" -> KeyFile.Kind.ED25519;
+            case null -> KeyFile.Kind.ED25519;
+            default -> throw Failure.usage("--kind is ed25519 or p256, not " + kind);
+          };
+      PublicKey key = KeyFile.create(file, chosen).publicKey();
       return show(console, "Wrote " + file + ". Keep it secret, and keep a copy.", key);
     }
   }

@@ -15,7 +15,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 import tollgate.schema.JsonValue;
@@ -57,8 +57,8 @@ final class References {
         || (PASTED.matcher(reference).matches() && !Files.exists(Path.of(reference)));
   }
 
-  static SigningKey key(String reference) throws IOException {
-    Optional<SigningKey> development = developmentKey(reference);
+  static UserKey key(String reference) throws IOException {
+    Optional<UserKey> development = developmentKey(reference);
     return development.isPresent() ? development.get() : KeyFile.read(file(reference, KEY_HELP));
   }
 
@@ -94,10 +94,11 @@ final class References {
     }
     PublicKey key = PublicKey.of(pasted(TextForm.PUBLIC_KEY, reference));
     // In hexadecimal an address looks the same, and no one could sign for it. This tells apart 15
-    // in 16.
-    if (!Ed25519.validatePublicKeyFull(key.bytes().array(), 0)) {
+    // in 16. Any 32 bytes may name a key of another kind, so that needs the text form.
+    if (TextForm.isHex(reference) && !Ed25519.validatePublicKeyFull(key.bytes().array(), 0)) {
       throw Failure.usage(reference + " is not a public key. Is it an address?")
-          .explained("Its owner can print both with: tollgate key show");
+          .explained(
+              "Its owner can print both with: tollgate key show. Give a P-256 key or a passkey as tgpub1…");
     }
     return key;
   }
@@ -141,7 +142,7 @@ final class References {
     }
   }
 
-  private static Optional<SigningKey> developmentKey(String reference) {
+  private static Optional<UserKey> developmentKey(String reference) {
     Matcher matcher = DEVELOPER.matcher(reference);
     if (!matcher.matches()) {
       return Optional.empty();

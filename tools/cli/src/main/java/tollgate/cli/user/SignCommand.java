@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 
@@ -64,15 +64,15 @@ final class SignCommand implements Action {
   }
 
   /** Of an account's keys, those that the deployment lists. If it lists none, signing says so. */
-  private static List<SigningKey> keysIn(List<String> references, Deployment deployment)
+  private static List<UserKey> keysIn(List<String> references, Deployment deployment)
       throws IOException {
-    List<SigningKey> found = new ArrayList<>();
+    List<UserKey> found = new ArrayList<>();
     for (String reference : references) {
-      List<SigningKey> all = References.signatory(reference).allKeys();
+      List<UserKey> all = References.signatory(reference).allKeys();
       if (all.isEmpty()) {
         throw Failure.usage("none of the keys of " + reference + " is here");
       }
-      List<SigningKey> listed =
+      List<UserKey> listed =
           all.stream().filter(it -> deployment.intent().keys().contains(it.publicKey())).toList();
       found.addAll(listed.isEmpty() ? all : listed);
     }
@@ -99,10 +99,10 @@ final class SignCommand implements Action {
       if (!deployment.id().equals(checked.id())) {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
-      for (SigningKey key : keysIn(keys, deployment)) {
+      for (UserKey key : keysIn(keys, deployment)) {
         deployment = sponsorLimit.coSign(deployment, key);
       }
-      for (SigningKey key : keysIn(sponsors, deployment)) {
+      for (UserKey key : keysIn(sponsors, deployment)) {
         deployment = SponsorLimit.sponsor(deployment, key);
       }
       if (deposit.isEmpty()) {

@@ -19,7 +19,7 @@ import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -95,7 +95,7 @@ final class Signing {
       return new Party(keys, coSigners, purses, Optional.of(next));
     }
 
-    List<SigningKey> allKeys() {
+    List<UserKey> allKeys() {
       return Stream.concat(keys.stream(), successor.stream())
           .flatMap(it -> it.allKeys().stream())
           .toList();
@@ -232,7 +232,7 @@ final class Signing {
         out != null && party.awaitsSigners()
             ? DepositQuote.asCeiling(unsigned, sending.target)
             : unsigned;
-    for (SigningKey key : party.allKeys()) {
+    for (UserKey key : party.allKeys()) {
       if (deployment.awaitedSigners().contains(key.publicKey())) {
         deployment = sponsorLimit.sign(deployment, key);
       }
@@ -274,7 +274,7 @@ final class Signing {
     References.ownerOf(purse).ifPresent(party.keys()::add);
   }
 
-  private SigningKey developmentKey() throws IOException {
+  private UserKey developmentKey() throws IOException {
     if (sending.target.network().funding().developmentPurses() == 0) {
       throw Failure.usage("this network has no development keys, so say who signs: --key FILE");
     }

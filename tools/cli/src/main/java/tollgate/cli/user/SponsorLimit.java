@@ -3,7 +3,7 @@ package tollgate.cli.user;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Sponsorship;
 
@@ -15,20 +15,20 @@ final class SponsorLimit {
           "Let the program draw on, or speak for, a payer who is not the caller, or a key that signs a file.")
   boolean allowsDraws;
 
-  Deployment sign(Deployment deployment, SigningKey key) {
+  Deployment sign(Deployment deployment, UserKey key) {
     return !allowsDraws && Sponsorship.isSponsor(deployment.intent(), key.publicKey())
         ? sponsor(deployment, key)
         : deployment.fundedBy(key);
   }
 
   /** For a file, whose writer chose this key's role. To sign again gives nothing more. */
-  Deployment coSign(Deployment deployment, SigningKey key) {
+  Deployment coSign(Deployment deployment, UserKey key) {
     return allowsDraws || !deployment.awaitedSigners().contains(key.publicKey())
         ? deployment.fundedBy(key)
         : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
   }
 
-  static Deployment sponsor(Deployment deployment, SigningKey key) {
+  static Deployment sponsor(Deployment deployment, UserKey key) {
     return unless(Sponsorship.excess(deployment, key.publicKey()), deployment, key);
   }
 
@@ -48,7 +48,7 @@ final class SponsorLimit {
     }
   }
 
-  private static Deployment unless(Optional<String> excess, Deployment deployment, SigningKey key) {
+  private static Deployment unless(Optional<String> excess, Deployment deployment, UserKey key) {
     if (excess.isPresent()) {
       throw Failure.of(
               "sponsor-gives-more", "a sponsor gives only fuel and deposit, but " + excess.get())

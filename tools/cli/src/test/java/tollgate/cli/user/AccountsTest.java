@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +76,53 @@ class AccountsTest {
     must("account owners --from dev:33 --owner shop2.account --save branch.account");
     desk.awaitLaggards();
     must("transfer 1 --to dev:1 --from branch.account");
+  }
+
+  @Test
+  void aP256KeyPaysAndOwns() throws IOException {
+    must("key new card.key --kind p256");
+    must("transfer 500 --from dev:40 --to card.key");
+    desk.awaitLaggards();
+    must("transfer 5 --from card.key --to dev:1");
+    String card = KeyFile.read(folder.resolve("card.key")).publicKey().toText();
+    must("account owners --from dev:40 --owner " + card + " --save card.account --out card.json");
+    must("sign card.json --key card.key");
+    must("submit card.json");
+    assertThat(desk.run("key new odd.key --kind rsa").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void theManualsSignerKeepsItsKeyOutside() throws IOException, InterruptedException {
+    String manual =
+        Files.readString(Path.of(System.getProperty("tollgate.root"), "docs/accounts.md"));
+    int start = manual.indexOf("#!/bin/sh");
+    Path signer = folder.resolve("signer.sh");
+    Files.writeString(signer, manual.substring(start, manual.indexOf("```", start)));
+    Files.setPosixFilePermissions(signer, PosixFilePermissions.fromString("rwx------"));
+    assertThat(desk.run("key new outside.key --json --signer " + signer).errorCode())
+        .isEqualTo("signer-failed");
+    for (int round = 0; round < 2; round++) {
+      Process openssl =
+          new ProcessBuilder(
+                  "openssl",
+                  "ecparam",
+                  "-name",
+                  "prime256v1",
+                  "-genkey",
+                  "-out",
+                  folder.resolve("secret.pem").toString())
+              .start();
+      assertThat(openssl.waitFor()).isZero();
+      if (round == 0) {
+        must("key new outside.key --signer " + signer);
+        must("transfer 500 --from dev:41 --to outside.key");
+        desk.awaitLaggards();
+        must("transfer 5 --from outside.key --to dev:1");
+      }
+    }
+    // It now signs with another key than the file names.
+    assertThat(desk.run("transfer 5 --from outside.key --to dev:1 --json").errorCode())
+        .isEqualTo("signer-failed");
   }
 
   @Test
