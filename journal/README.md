@@ -38,6 +38,7 @@
 ## The ledger
 
 - [Books that add up](books-from-items.md)
+- [Who did what](who-did-what.md)
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
 - [Passkeys, P-256 and outside signers](passkeys.md)

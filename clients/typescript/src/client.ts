@@ -38,6 +38,7 @@ import { TOKEN } from "./items.js";
 import type { Json } from "./json.js";
 import { Method, readOffer } from "./method.js";
 import type { Network } from "./network.js";
+import { type Particulars, ParticularsSearch } from "./particulars.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
 import { platform } from "./platform.js";
@@ -312,6 +313,21 @@ export class Client {
       receipts.push(...earlier);
     }
     return runOf(receipts.reverse());
+  }
+
+  /**
+   * Who signed the deployments of some receipts, and what they called, by id. Each is proved by its
+   * receipt. One is absent if a service sent it, or if no validator keeps the cut that brought it.
+   */
+  async particulars(receipts: readonly Receipt[]): Promise<ReadonlyMap<Hash, Particulars>> {
+    const search = new ParticularsSearch(receipts);
+    await this.#proved(async (peer, signal) => {
+      await search.askForTheRest(peer, signal);
+      return search;
+    }).catch((thrown: unknown) => {
+      if (!(thrown instanceof ApiError && isLack(thrown))) throw thrown;
+    });
+    return new Map(search.found);
   }
 
   /** A recent balance. Pass a receipt's height as `minHeight` to see its effects. */

@@ -22,8 +22,10 @@ export interface Header {
 
 /** Reads the start of a program's bytes. */
 export function readHeader(program: Uint8Array): Header {
-  const from = new Decoder(program);
-  const version = Math.min(Math.max(program[0] ?? 1, 1), VERSION_MAX);
+  return headerFrom(new Decoder(program), Math.min(Math.max(program[0] ?? 1, 1), VERSION_MAX));
+}
+
+export function headerFrom(from: Decoder, version: number): Header {
   from.version(version, "the program");
   const typed = <T>(entry: T) => {
     from.list(() => skipShape(from, true));

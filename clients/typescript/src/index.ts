@@ -33,6 +33,7 @@ export { Passkey, type SavedPasskey } from "./passkey.js";
 export { type AssetFlow, type Item, itemsOf, TOKEN } from "./items.js";
 export type { Method, MethodCall } from "./method.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
+export { type Particulars, type SignedBytes, verifyParticulars } from "./particulars.js";
 export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";
 export {

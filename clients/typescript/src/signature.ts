@@ -59,7 +59,7 @@ export function writeSignature(method: Signature, out: Encoder): Encoder {
   return writeType(method.result, out).nat(steps).nat(room).nat(work);
 }
 
-function readType(from: Decoder, depth: number): Type {
+export function readType(from: Decoder, depth: number): Type {
   demand(depth <= PARTS_MAX, "a type is nested too deep");
   return {
     kind: from.tag(KINDS),

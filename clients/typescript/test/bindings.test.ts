@@ -13,6 +13,7 @@ import {
   Purse,
   SigningKey,
   type TypedCall,
+  verifyParticulars,
   WebKey,
 } from "../src/index.js";
 import { Devnet } from "./devnet.js";
@@ -58,6 +59,30 @@ test("a result has the source's names, and an abort the service's text", async (
   const outcome = await methods.bid({ load: 0n, note: "", bond: 1n }, asBob).submit();
   assert.ok(outcome.kind === "aborted");
   assert.match(outcome.message, /no such load/);
+});
+
+test("a sponsored caller finds its call in its history, with its method and arguments", async () => {
+  const driver = SigningKey.development(7);
+  const outcome = await methods
+    .add({ amount: 0n }, { signers: [driver, bob], purses: { payer: Purse.of(bob) } })
+    .submit();
+  assert.ok(outcome.kind === "executed");
+  const { id, height } = outcome.receipt;
+  await net.reach(height);
+  const { items } = await net.client.history(Purse.of(driver).address);
+  const found = (await net.client.particulars(items.map((it) => it.receipt))).get(id);
+  assert.ok(found);
+  assert.deepEqual(found.signers, [Purse.of(driver).address, Purse.of(bob).address]);
+  assert.deepEqual(found.call, { service: service.name, method: "add" });
+  assert.deepEqual(found.arguments, [{ name: "amount", value: 0n }]);
+  assert.deepEqual(found.purses[0], { name: "payer", address: Purse.of(bob).address });
+
+  const birth = await net.client.receipt(service.name.pin);
+  const other = (await net.client.particulars([birth])).get(birth.id);
+  assert.ok(other && other.call === undefined);
+  assert.deepEqual(verifyParticulars(id, found.bytes), found);
+  assert.throws(() => verifyParticulars(id, other.bytes), /another's/);
+  assert.throws(() => verifyParticulars(id, { ...found.bytes, code: other.bytes.code }), /signed/);
 });
 
 test("a call that is submitted twice runs once, and wide numbers are exact", async () => {

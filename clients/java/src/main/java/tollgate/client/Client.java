@@ -35,6 +35,7 @@ import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Particulars;
 import tollgate.schema.Problem;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
@@ -171,6 +172,14 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
     return apart(histories.before(subject, cursor, limit));
+  }
+
+  /**
+   * Who signed the deployments of some receipts, and what they called, by id. Each is proved by its
+   * receipt. One is absent if a service sent it, or if no validator keeps the cut that brought it.
+   */
+  public CompletableFuture<Map<Hash, Particulars>> particulars(List<Receipt> receipts) {
+    return Intents.of(receipts, this);
   }
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */

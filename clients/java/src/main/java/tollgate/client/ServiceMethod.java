@@ -12,7 +12,6 @@ import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Refused;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -20,6 +19,7 @@ import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
+import tollgate.schema.CallProgram;
 import tollgate.schema.Terms;
 
 /**
@@ -28,10 +28,10 @@ import tollgate.schema.Terms;
  */
 public final class ServiceMethod {
   /** The purse that calls. Left out of a draft, it is the first signer's. */
-  public static final String WALLET = "wallet";
+  public static final String WALLET = CallProgram.PURSE;
 
   /** A stack's name with this is one more argument, its asset, unless it can only be of tokens. */
-  public static final String ASSET_SUFFIX = ".asset";
+  public static final String ASSET_SUFFIX = CallProgram.ASSET_SUFFIX;
 
   private final Import service;
   private final Map<String, Data> assets = new LinkedHashMap<>();
@@ -79,15 +79,7 @@ public final class ServiceMethod {
 
   /** Whether a program is the very block that this class builds for the method that it names. */
   public static boolean isCall(VerifiedProgram program) {
-    Direct code = program.program().direct();
-    try {
-      return code != null
-          && code.imports().size() == 1
-          && code.imports().getFirst().size() == 1
-          && CallProgram.of(code.imports().getFirst().getFirst()).hash().equals(program.hash());
-    } catch (Refused _) {
-      return false;
-    }
+    return CallProgram.methodOf(program).isPresent();
   }
 
   /** The block that makes the call. */

@@ -5,7 +5,9 @@ import static tollgate.client.Callbacks.apart;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,6 +47,7 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.Particulars;
 import tollgate.schema.Problem;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
@@ -432,6 +435,32 @@ public final class ValidatorApi {
                       Published.changes(
                           json.find("upgrade").map(JsonValue::hash),
                           json.find("upgradable").map(ValidatorApi::upgradableIn)));
+                },
+                desk));
+  }
+
+  /** Those that it has of up to {@link Particulars#IDS_MAX} deployments. Each hashes to its id. */
+  public CompletableFuture<List<Particulars>> particulars(List<Hash> ids, long minHeight) {
+    Map<Bytes, VerifiedProgram> checked = new HashMap<>();
+    Function<JsonValue, Particulars> read =
+        it -> Particulars.fromJson(it, code -> checked.computeIfAbsent(code, Particulars::check));
+    return apart(
+        json(Call.post("/v1/intents?minHeight=" + minHeight, Json.toBytes(Json.object("ids", ids))))
+            .exceptionallyCompose(
+                thrown ->
+                    CompletableFuture.failedFuture(
+                        ApiException.problemOf(thrown).code() == ErrorCode.NO_SUCH_PATH
+                            ? new ApiException(
+                                new Problem(ErrorCode.PRUNED, "release 0.7.0 serves no intents"))
+                            : thrown))
+            .thenApplyAsync(
+                json -> {
+                  List<JsonValue> items = json.get("intents").list(Function.identity());
+                  return believe(items, items.size() <= ids.size()).stream()
+                      .filter(it -> it.find("intent").isPresent())
+                      .map(read)
+                      .map(it -> believe(it, ids.contains(it.id())))
+                      .toList();
                 },
                 desk));
   }

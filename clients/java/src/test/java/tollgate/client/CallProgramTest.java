@@ -13,6 +13,7 @@ import tollgate.codec.Encoder;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.codec.SignatureCodec;
 import tollgate.prover.Prover;
+import tollgate.schema.CallProgram;
 
 class CallProgramTest {
   private static final String SERVICE =

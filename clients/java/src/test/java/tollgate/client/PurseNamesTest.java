@@ -15,6 +15,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 import tollgate.prover.Prover;
+import tollgate.schema.CallProgram;
 
 class PurseNamesTest {
   private static final VerifiedProgram PROGRAM = Prover.prove("Nil").orThrow().program();

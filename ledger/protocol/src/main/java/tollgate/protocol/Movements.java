@@ -69,6 +69,43 @@ public record Movements(
     }
   }
 
+  /**
+   * The same with a credit of 0 for each party that it does not name. That moves nothing, and puts
+   * the receipt into their histories.
+   */
+  public Movements naming(Parties parties) {
+    return naming(parties.signers()).naming(parties.purses());
+  }
+
+  private Movements naming(List<Hash> addresses) {
+    Movements named = this;
+    for (int i = 0; i < addresses.size(); i++) {
+      if (!named.names(addresses.get(i))) {
+        List<Amount> more = new ArrayList<>(named.credits);
+        more.add(new Amount(addresses.get(i), 0));
+        named = new Movements(debits, more, burnt, assets, legs);
+      }
+    }
+    return named;
+  }
+
+  private boolean names(Hash purse) {
+    boolean isNamed = has(debits, purse) || has(credits, purse);
+    for (int i = 0; !isNamed && i < assets.size(); i++) {
+      isNamed = has(assets.get(i).debits(), purse) || has(assets.get(i).credits(), purse);
+    }
+    return isNamed;
+  }
+
+  private static boolean has(List<Amount> amounts, Hash purse) {
+    for (int i = 0; i < amounts.size(); i++) {
+      if (amounts.get(i).purse().equals(purse)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public Movements withLegs(List<Leg> stored) {
     return new Movements(debits, credits, burnt, assets, stored);
   }

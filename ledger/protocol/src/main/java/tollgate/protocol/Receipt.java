@@ -176,6 +176,12 @@ public record Receipt(
     return status == Status.RUNNING && bound == 0 && reductions == 0 && !hasEarlier();
   }
 
+  /** Whether it begins the run of a message that a service sent, which no one signed. */
+  public boolean isOfMessage() {
+    boolean isOfRun = status != Status.REFUSED && status != Status.FOLLOW_UP;
+    return isOfRun && !isQueued() && !hasEarlier() && movements.debits().isEmpty();
+  }
+
   /** Whether its run began in an earlier cut. See {@link WholeRun}. */
   public boolean hasEarlier() {
     boolean isOfRun = status != Status.REFUSED && status != Status.FOLLOW_UP;

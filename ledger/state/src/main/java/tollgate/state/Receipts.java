@@ -40,6 +40,9 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   /** A name that is imported twice is listed twice, so a program tells where emitters begin. */
   private static final Gate REPEATS_IMPORTS = Gate.since(7);
 
+  /** Each signer and purse finds the receipt in its history, though another paid. */
+  private static final Gate NAMES_PARTIES = Gate.since(8);
+
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
     if (books.has(Origins.ARE_TRACED)) {
@@ -63,9 +66,13 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
         0,
         candidate.surcharge(),
         chargeFor(kept),
-        movementsFor(kept),
+        naming(call, movementsFor(kept)),
         effects,
         refusal);
+  }
+
+  private Movements naming(Call call, Movements movements) {
+    return edition.has(NAMES_PARTIES) ? movements.naming(call.parties()) : movements;
   }
 
   /** See {@link Receipt#isQueued}. It moves what a refusal would. */
@@ -112,7 +119,7 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
         progress.reductions(),
         candidate.surcharge(),
         charge(progress, kept == null ? 0 : kept.tokens()),
-        movements(candidate.debits(), progress),
+        naming(call, movements(candidate.debits(), progress)),
         effects,
         null);
   }

@@ -14,6 +14,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.edition.Edition;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
@@ -59,7 +60,9 @@ class MergeCasesTest {
     assertThat(refused.refusal())
         .isEqualTo(new Refusal.ShortOfFunds(wallet(1).address(), 600, 400, 0));
     assertThat(refused.charge()).isEqualTo(Charge.NONE);
-    assertThat(refused.movements()).isEqualTo(Movements.NONE);
+    List<Amount> named = refused.movements().credits();
+    assertThat(named).isNotEmpty().allMatch(it -> it.tokens() == 0);
+    assertThat(refused.movements()).isEqualTo(new Movements(List.of(), named, 0));
     assertThat(List.of(exchange.money(1), exchange.money(2), exchange.money(3)))
         .containsExactly(400L, 1600L, MONEY);
     assertThat(exchange.ledger.balance(main(1).address()))

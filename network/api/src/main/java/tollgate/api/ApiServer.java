@@ -172,7 +172,9 @@ public final class ApiServer implements AutoCloseable {
     new TermsRoutes(reads, validator).addTo(router);
     new ServiceRoute(reads).addTo(router);
     new DryRunRoute(reads, validator.network().domain()).addTo(router);
-    new HistoryRoutes(validator, watchers).addTo(router);
+    IntentRoutes intents = new IntentRoutes(validator, watchers);
+    intents.addTo(router);
+    new HistoryRoutes(validator, watchers, intents).addTo(router);
     new StatusRoutes(validator, watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();
     new CommitteeRoutes(validator).addTo(router);

@@ -27,8 +27,10 @@ final class HistoryRoutes {
 
   private final ValidatorProxy validator;
   private final Watchers watchers;
+  private final IntentRoutes intents;
 
-  HistoryRoutes(ValidatorProxy validator, Watchers watchers) {
+  HistoryRoutes(ValidatorProxy validator, Watchers watchers, IntentRoutes intents) {
+    this.intents = intents;
     this.validator = validator;
     this.watchers = watchers;
   }
@@ -90,7 +92,27 @@ final class HistoryRoutes {
             Cursors.format(batch.cursor()),
             batch.more(),
             validator.status().history().low());
-    Replies.reply(request, exchange, weigh(news), page::encode, page::toJson);
+    if (request.wantsBinary() || !request.find("intents", Replies::parseBoolean).orElse(false)) {
+      Replies.reply(request, exchange, weigh(news), page::encode, page::toJson);
+    } else {
+      replyWithIntents(page, weigh(news), exchange);
+    }
+  }
+
+  private void replyWithIntents(History page, Weight weight, Exchange exchange) {
+    Runnable release = exchange.hold(weight);
+    intents.find(
+        page.items().stream().map(it -> it.receipt().receipt().id()).toList(),
+        exchange,
+        found -> {
+          release.run();
+          Function<History.Item, Object> shape =
+              it -> IntentRoutes.addTo(it.toJson(), it.receipt().receipt().id(), found);
+          exchange.reply(
+              Replies.json(
+                  Weight.sum(List.of(weight, IntentRoutes.weigh(found))),
+                  () -> page.toJson(shape)));
+        });
   }
 
   private void stream(Subject subject, Request request, Exchange exchange) {

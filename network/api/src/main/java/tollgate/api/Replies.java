@@ -128,7 +128,7 @@ final class Replies {
             .formatted(gap.fromHeight(), gap.toHeight()));
   }
 
-  private static boolean parseBoolean(String text) {
+  static boolean parseBoolean(String text) {
     return switch (text) {
       case "true" -> true;
       case "false" -> false;

@@ -51,6 +51,7 @@ import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.HandoverList;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Shapes;
@@ -153,6 +154,28 @@ class ApiTest {
     }
     assertThat(api.get("/v1/deployments/" + brief.id() + "/terms").error())
         .isEqualTo("404 unknown");
+  }
+
+  @Test
+  void anIntentIsServedByIdAndBesideAPageOfHistory() throws Exception {
+    Deployment brief = call(31, PRINT, "signed");
+    api.post(SUBMIT, body(brief));
+
+    JsonValue one = api.get("/v1/deployments/" + brief.id() + "/intent").json();
+    assertThat(one.get("intent").base64()).isEqualTo(brief.intent().toBytes().array());
+    assertThat(one.get("arguments").list(it -> it.get("value").text())).containsExactly("signed");
+    JsonValue page = api.get("/v1/purses/" + purse(31) + "/history?intents=true&limit=1").json();
+    assertThat(page.get("receipts").list(it -> it.get("signers").list(JsonValue::hash)))
+        .containsExactly(List.of(purse(31)));
+
+    Object ids = Json.object("ids", List.of(Hash.ZERO, brief.id(), brief.id()));
+    assertThat(api.post("/v1/intents", ids).json().get("intents").list(it -> it.find("noIntent")))
+        .extracting(it -> it.map(JsonValue::text).orElse("found"))
+        .containsExactly("unknown", "found");
+    assertThat(api.get("/v1/deployments/" + Hash.ZERO + "/intent").error())
+        .isEqualTo("404 maybe-pruned");
+    Object tooMany = Json.object("ids", Collections.nCopies(201, Hash.ZERO));
+    assertThat(api.post("/v1/intents", tooMany).error()).isEqualTo("400 bad-request");
   }
 
   @Test

@@ -2,6 +2,7 @@ package tollgate.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -28,7 +29,7 @@ public record History(List<Item> items, String cursor, boolean more, long retain
 
   /** A receipt, and the cursor that leads just past it. */
   public record Item(String cursor, CertifiedReceipt receipt) {
-    public Object toJson() {
+    public Map<String, @Nullable Object> toJson() {
       Map<String, @Nullable Object> json = Shapes.of(receipt);
       json.put("cursor", cursor);
       return json;
@@ -52,8 +53,12 @@ public record History(List<Item> items, String cursor, boolean more, long retain
   }
 
   public Object toJson() {
+    return toJson(Item::toJson);
+  }
+
+  public Object toJson(Function<Item, Object> shape) {
     return Json.object(
-        "receipts", Json.each(items, Item::toJson),
+        "receipts", Json.each(items, shape),
         "cursor", cursor,
         "more", more,
         "retainedFromHeight", retainedFromHeight);

@@ -558,6 +558,11 @@ public final class Validator implements Network.Receiver {
     return epoch.role.ordering();
   }
 
+  /** What the signers of some deployments signed, from the cuts that are kept. */
+  public void intents(List<Hash> ids, Consumer<Answer<IntentSearch.Findings>> answer) {
+    new IntentSearch(keeper.history, this::epoch, answer).start(ids);
+  }
+
   private Epoch epoch() {
     return epoch;
   }

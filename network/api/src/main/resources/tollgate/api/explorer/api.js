@@ -122,6 +122,11 @@ export const api = {
   receipt: (id) => /** @type {Promise<Receipt>} */ (get(pathOf("deployments", id))),
   /** @param {string} id */
   terms: (id) => /** @type {Promise<Terms>} */ (get(pathOf("deployments", id, "terms"))),
+  /** @param {string} id */
+  intent: (id) =>
+    /** @type {Promise<import("./terms.js").Particulars>} */ (
+      get(pathOf("deployments", id, "intent"))
+    ),
   /** @param {string} hash */
   program: (hash) => /** @type {Promise<Program>} */ (get(pathOf("programs", hash))),
   /** @param {string} address */

@@ -17,7 +17,7 @@ import {
   sourceCard,
 } from "./receipts.js";
 import { serviceCard } from "./service.js";
-import { termsCard } from "./terms.js";
+import { signedCard, termsCard } from "./terms.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -70,6 +70,7 @@ export async function deploymentPage(id) {
     !terms && program?.service && receipt.status === "executed"
       ? await pastCodeCards(receipt, program)
       : codeCards(terms, program, receipt.faults);
+  const signed = !terms && (await api.intent(id).catch(() => undefined));
   const isPart = !receipt.wholeRun && receipt.earlierReceipts !== undefined;
   const isRunning = receipt.status === "running";
   return [
@@ -87,6 +88,7 @@ export async function deploymentPage(id) {
       ),
     receipt.refusal && refusalCard(receipt.refusal),
     terms && termsCard(terms),
+    signed && signedCard(id, signed, program),
     columns(code, [chargeCard(receipt), ...effectCards(receipt)]),
     isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),

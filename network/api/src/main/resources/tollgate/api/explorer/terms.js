@@ -8,6 +8,7 @@ import { card, count, el, facts, hashLink, link, table, utc } from "./dom.js";
  * @typedef {{int?: string, uri?: string, bytes?: string, tuple?: unknown[], set?: unknown[], map?: unknown[][]}} Tagged
  * @typedef {{admin: string, noticeMs: Tokens, posted?: {program: string, dueMs: Tokens}}} Upgradable
  * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string, upgradable?: Upgradable, upgradeProgram?: Program}} Terms
+ * @typedef {{signers: string[], purses: {name?: string, address: string}[], arguments: {name?: string, value?: unknown}[], imports: {name: Name, pin: string}[], call?: {method: string}}} Particulars
  */
 
 /** A `Date` cannot be later. */
@@ -121,5 +122,36 @@ export function termsCard(terms) {
       "Not verified: this page is one validator's word, and a source is its author's. To check both, run ",
       el("code", `tollgate terms ${deployment}`),
     ),
+  );
+}
+
+/**
+ * Who signed a deployment, and what it called.
+ * @param {string} id
+ * @param {Particulars} particulars
+ * @param {Program} [program]
+ */
+export function signedCard(id, { signers, purses, imports, call, arguments: values }, program) {
+  return card(
+    "Signed",
+    table(
+      ["Kind", "Name", "Value"],
+      [
+        ...signers.map((signer, i) => ["Signer", i === 0 && "caller", purseLink(signer)]),
+        ...imports.map(({ name, pin }) => [
+          "Import",
+          link(["name", name.publisher, name.label], el("bdi", name.label)),
+          hashLink("deployment", pin),
+        ]),
+        ...(call ? [["Method", el("bdi", call.method), ""]] : []),
+        ...values.map(({ name, value = null }, i) => [
+          "Argument",
+          name,
+          shown(value, program?.parameters[i]?.type),
+        ]),
+        ...purses.map(({ name, address }) => ["Purse", name, purseLink(address)]),
+      ],
+    ),
+    el("p.note", "One validator's word. To check it, run ", el("code", `tollgate receipt ${id}`)),
   );
 }

@@ -10,12 +10,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
@@ -177,7 +179,20 @@ public final class History {
   }
 
   public void program(Hash hash, Consumer<Answer<Optional<VerifiedProgram>>> answer) {
-    ask(_ -> programs.find(hash), answer);
+    program(hash, Optional.empty(), answer);
+  }
+
+  /** The same, or else from the bytes that a deployment carried, if they are that program's. */
+  public void program(
+      Hash hash, Optional<Bytes> carried, Consumer<Answer<Optional<VerifiedProgram>>> answer) {
+    ask(_ -> programs.find(hash).or(() -> carried.flatMap(it -> checked(hash, it))), answer);
+  }
+
+  private static Optional<VerifiedProgram> checked(Hash hash, Bytes code) {
+    return Hash.of(code.array()).equals(hash)
+            && Checker.check(code.array()) instanceof VerifiedProgram program
+        ? Optional.of(program)
+        : Optional.empty();
   }
 
   /**
@@ -200,6 +215,11 @@ public final class History {
   /** For the validator's own checks, which no crowd of clients may keep out. */
   public <T> void askApart(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
     ask(checks::add, kept.losses(), question, answer);
+  }
+
+  /** For a client's question that is known to be dear. */
+  public <T> void askDear(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+    ask(questions::addDear, kept.losses(), question, answer);
   }
 
   /** For clients. A question that turns out to be dear starts again, behind others of its kind. */

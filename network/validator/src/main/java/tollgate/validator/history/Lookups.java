@@ -158,6 +158,19 @@ public final class Lookups {
     return Optional.empty();
   }
 
+  /** The oldest that is kept of an id's receipts. */
+  public Optional<Receipt> firstReceiptOf(Hash id) {
+    for (Volume volume : shelf.volumesWith(id)) {
+      for (long height : shelf.read(volume, each -> each.heightsOf(id))) {
+        List<CertifiedReceipt> found = receiptsAt(height, id);
+        if (!found.isEmpty()) {
+          return Optional.of(found.getFirst().receipt());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Whether {@link #receiptsOf} may have left older follow-ups out of these. */
   public static boolean isFull(List<CertifiedReceipt> found) {
     List<Receipt> followUps =

@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -13,6 +14,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
+import tollgate.protocol.Receipt;
 import tollgate.schema.History;
 
 @Command(name = "history", description = "Lists the receipts about a purse or name, newest first.")
@@ -27,6 +29,11 @@ final class HistoryCommand implements Action {
   @Option(names = "--cursor", description = "Go on from where an earlier call stopped.")
   String cursor = "";
 
+  @Option(
+      names = "--intents",
+      description = "Also say who signed each, and what it called with which arguments.")
+  boolean showsIntents;
+
   @Mixin Target target;
 
   @Override
@@ -37,8 +44,13 @@ final class HistoryCommand implements Action {
       Session session = target.session();
       History all = gather(session, about.subject(address), console);
       StringJoiner lines = new StringJoiner("\n").setEmptyValue("no receipts");
-      all.items()
-          .forEach(item -> lines.add(about.summarize(item.receipt().receipt(), address, session)));
+      List<Receipt> receipts = all.items().stream().map(it -> it.receipt().receipt()).toList();
+      Signers signers =
+          showsIntents ? Signers.of(receipts, session, console) : new Signers(Map.of());
+      receipts.forEach(
+          it ->
+              lines.add(
+                  about.summarize(it, address, session) + (showsIntents ? signers.rows(it) : "")));
       if (all.more()) {
         lines.add("For older ones, add: --cursor " + all.cursor());
       } else if (all.retainedFromHeight() > 1) {
@@ -47,7 +59,8 @@ final class HistoryCommand implements Action {
                 + all.retainedFromHeight()
                 + ".");
       }
-      console.result(all.toJson(), lines.toString());
+      console.result(
+          all.toJson(it -> signers.addTo(it.toJson(), it.receipt().receipt())), lines.toString());
     }
     return OK;
   }

@@ -1,6 +1,7 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,7 @@ import tollgate.schema.Problem;
 
 @Command(
     name = "receipt",
-    description = "Finds out what became of a deployment.",
+    description = "Finds out what became of a deployment, who signed it and what it called.",
     footer = "Exits with 1 if it was refused or faulted, or still runs after --wait.")
 final class ReceiptCommand implements Action {
   private static final long PAUSE_MS = 200;
@@ -49,7 +50,8 @@ final class ReceiptCommand implements Action {
                     .formatted(proof.receipt().height()))
             .explained("It will not run now. Only an archive can tell how it ended.");
       }
-      int exitCode = Sending.report(proof, session, console);
+      Signers signers = Signers.of(List.of(proof.receipt()), session, console);
+      int exitCode = Sending.report(proof, Optional.of(signers), session, console);
       return !waits && proof.receipt().status() == Receipt.Status.RUNNING ? OK : exitCode;
     }
   }

@@ -135,13 +135,18 @@ final class Sending {
 
   /** Shows a receipt, and then waits for those of the messages that its methods sent. */
   static int report(CertifiedReceipt proof, Session session, Console console) {
+    return report(proof, Optional.empty(), session, console);
+  }
+
+  static int report(
+      CertifiedReceipt proof, Optional<Signers> signers, Session session, Console console) {
     StringJoiner text = new StringJoiner("\n\na sent message: ");
-    Map<String, @Nullable Object> json = add(proof, text, session, console);
+    Map<String, @Nullable Object> json = add(proof, signers, text, session, console);
     int exitCode = exitCode(proof.receipt());
     List<Object> messages = new ArrayList<>();
     for (Hash id : SentMessages.idsIn(proof.receipt())) {
       CertifiedReceipt message = SentMessages.await(id, proof.receipt(), session);
-      messages.add(add(message, text, session, console));
+      messages.add(add(message, Optional.empty(), text, session, console));
       exitCode = Math.max(exitCode, exitCode(message.receipt()));
     }
     json.put("messages", messages.isEmpty() ? null : messages);
@@ -152,8 +157,14 @@ final class Sending {
   }
 
   private static Map<String, @Nullable Object> add(
-      CertifiedReceipt proof, StringJoiner text, Session session, Console console) {
-    String sites = sites(proof.receipt(), session, console);
+      CertifiedReceipt proof,
+      Optional<Signers> signers,
+      StringJoiner text,
+      Session session,
+      Console console) {
+    String sites =
+        sites(proof.receipt(), session, console)
+            + signers.map(it -> it.rows(proof.receipt())).orElse("");
     Optional<CertifiedRun> run = session.runOf(proof, console);
     text.add(
         run.map(
@@ -162,7 +173,9 @@ final class Sending {
                         + sites
                         + certified(proof))
             .orElseGet(() -> describe(proof) + sites));
-    return run.map(Shapes::of).orElseGet(() -> Shapes.of(proof));
+    Map<String, @Nullable Object> json = run.map(Shapes::of).orElseGet(() -> Shapes.of(proof));
+    signers.ifPresent(it -> it.addTo(json, proof.receipt()));
+    return json;
   }
 
   private static String sites(Receipt receipt, Session session, Console console) {

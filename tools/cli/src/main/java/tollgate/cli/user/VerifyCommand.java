@@ -33,11 +33,13 @@ import tollgate.schema.AssetBalances;
 import tollgate.schema.Balances;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.Particulars;
 import tollgate.schema.Shapes;
 
 @Command(
     name = "verify",
-    description = "Checks a saved receipt, balance or checkpoint against a network file. Offline.")
+    description =
+        "Checks a saved receipt, history, balance or checkpoint against a network file. Offline.")
 final class VerifyCommand implements Action {
   /** A file that release 0.3.0 saved has none of these. */
   private static final Set<String> ADDED_FIELDS =
@@ -70,6 +72,41 @@ final class VerifyCommand implements Action {
   public int run(Console console) throws IOException {
     Committee committee = target.network().newCommittee();
     JsonValue saved = JsonValue.read(file, Function.identity());
+    Set<String> uncovered = new LinkedHashSet<>();
+    Claim claim =
+        saved.find("receipts").isPresent() && saved.find("proof").isEmpty()
+            ? checkedPage(saved, committee, uncovered)
+            : checked(saved, committee, uncovered);
+    claim.json().put("verified", true);
+    if (!uncovered.isEmpty()) {
+      console.progress(
+          "the proof does not cover these fields: "
+              + uncovered.stream().map(Shown::name).collect(Collectors.joining(", ")));
+      claim.json().put("uncovered", List.copyOf(uncovered));
+    }
+    console.result(claim.json(), "verified: " + claim.text());
+    return OK;
+  }
+
+  private Claim checkedPage(JsonValue saved, Committee committee, Set<String> uncovered) {
+    JsonValue copy = JsonValue.parse(Json.toText(Json.object("receipts", saved.get("receipts"))));
+    requireSame(Json.EXACT, saved, copy, false);
+    List<Claim> all = saved.get("receipts").list(it -> checked(it, committee, uncovered));
+    if (all.isEmpty()) {
+      throw Failure.of("not-certified", "the page has no receipts");
+    }
+    saved.fields().keySet().stream()
+        .filter(it -> !it.equals("receipts") && !it.equals(Json.EXACT))
+        .forEach(uncovered::add);
+    return new Claim(
+        true,
+        Json.object("receipts", all.stream().map(Claim::json).toList()),
+        "each of these, but not that none is left out\n"
+            + all.stream().map(Claim::text).collect(Collectors.joining("\n")));
+  }
+
+  /** Adds the names of the fields that its proof does not cover. */
+  private Claim checked(JsonValue saved, Committee committee, Set<String> uncovered) {
     Claim claim = claimOf(saved, committee);
     if (!claim.holds()) {
       throw Failure.of("not-certified", "this network's committee did not certify " + file);
@@ -78,13 +115,15 @@ final class VerifyCommand implements Action {
     JsonValue proved = JsonValue.parse(Json.toText(claim.json()));
     Set<String> checked = new LinkedHashSet<>(claim.json().keySet());
     checked.addAll(ADDED_FIELDS);
+    if (saved.find("status").isPresent()) {
+      checked.addAll(Particulars.FIELDS);
+    }
     for (String name : checked) {
       requireSame(name, saved, proved, !ADDED_FIELDS.contains(name));
       if (saved.find(Json.EXACT).isPresent()) {
         requireSame(name, saved.get(Json.EXACT), proved.find(Json.EXACT).orElse(proved), false);
       }
     }
-    claim.json().put("verified", true);
     Set<String> others = new LinkedHashSet<>(saved.fields().keySet());
     if (others.remove(Json.EXACT)) {
       for (String name : saved.get(Json.EXACT).fields().keySet()) {
@@ -96,14 +135,8 @@ final class VerifyCommand implements Action {
       }
     }
     others.removeAll(claim.json().keySet());
-    if (!others.isEmpty()) {
-      console.progress(
-          "the proof does not cover these fields: "
-              + others.stream().map(Shown::name).collect(Collectors.joining(", ")));
-      claim.json().put("uncovered", List.copyOf(others));
-    }
-    console.result(claim.json(), "verified: " + claim.text());
-    return OK;
+    uncovered.addAll(others);
+    return claim;
   }
 
   private static void requireSame(
@@ -139,6 +172,14 @@ final class VerifyCommand implements Action {
     return "only the last cut of a longer run, ";
   }
 
+  private static Claim claimOfOne(JsonValue saved, CertifiedReceipt proof, Committee committee) {
+    String cautions =
+        (proof.form() == ReceiptForm.SHORT ? "in the short form, " : "")
+            + cautionOn(proof.receipt(), saved);
+    return new Claim(
+        proof.isValid(committee), Shapes.of(proof), cautions + ReceiptText.of(proof.receipt()));
+  }
+
   private Claim claimOfRun(JsonValue wholeRun, CertifiedReceipt last, Committee committee) {
     List<CertifiedReceipt> parts =
         new ArrayList<>(
@@ -172,14 +213,15 @@ final class VerifyCommand implements Action {
   private Claim claimOf(JsonValue saved, byte[] bytes, Committee committee) {
     if (saved.find("status").isPresent()) {
       CertifiedReceipt proof = receiptIn(bytes);
-      if (saved.find("wholeRun").isPresent()) {
-        return claimOfRun(saved.get("wholeRun"), proof, committee);
-      }
-      String cautions =
-          (proof.form() == ReceiptForm.SHORT ? "in the short form, " : "")
-              + cautionOn(proof.receipt(), saved);
+      Claim claim =
+          saved.find("wholeRun").isPresent()
+              ? claimOfRun(saved.get("wholeRun"), proof, committee)
+              : claimOfOne(saved, proof, committee);
+      Signers signers = Signers.in(saved, proof.receipt().id());
       return new Claim(
-          proof.isValid(committee), Shapes.of(proof), cautions + ReceiptText.of(proof.receipt()));
+          claim.holds(),
+          signers.addTo(claim.json(), proof.receipt()),
+          claim.text() + (signers.byId().isEmpty() ? "" : signers.rows(proof.receipt())));
     }
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);

@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Workload;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -43,13 +44,20 @@ final class RefusalCheck implements Check {
       Line.Sent sent = subject.sent(receipt.id());
       if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
-        if (!receipt.movements().equals(Movements.NONE)) {
+        if (movesAnything(receipt.movements())) {
           complain(sent, cut.height(), "and was charged", refusal);
         } else if (!isTrue(refusal, sent, receipt, cut)) {
           complain(sent, cut.height(), "without cause", refusal);
         }
       }
     }
+  }
+
+  /** A credit of 0 only names a purse. */
+  private static boolean movesAnything(Movements moved) {
+    List<Amount> credits = moved.credits();
+    return !moved.equals(new Movements(List.of(), credits, 0))
+        || credits.stream().anyMatch(it -> it.tokens() != 0);
   }
 
   private boolean isTrue(Refusal refusal, Line.Sent sent, Receipt receipt, Witness.Cut cut) {

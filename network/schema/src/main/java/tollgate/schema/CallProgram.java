@@ -1,9 +1,12 @@
-package tollgate.client;
+package tollgate.schema;
 
 import static tollgate.kernel.Position.NONE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
@@ -11,6 +14,7 @@ import tollgate.kernel.Measure;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refused;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Direct;
@@ -25,8 +29,13 @@ import tollgate.kernel.service.Type;
  * Builds the {@code atomic} block that calls one method. It depends on the signature alone, so
  * services of one kind share it. {@code vectors/calls.txt} pins its bytes for both clients.
  */
-final class CallProgram {
-  static final String IMPORT = "service";
+public final class CallProgram {
+  public static final String IMPORT = "service";
+  public static final String PURSE = "wallet";
+  public static final String ASSET_SUFFIX = ".asset";
+
+  private static final int JUDGED_MAX = 256;
+  private static final Recent<Hash, Optional<Signature>> JUDGED = new Recent<>(JUDGED_MAX);
   private static final int WALLET = 1;
 
   /** Takes a result apart, and puts it together with a count for each stack. */
@@ -39,11 +48,31 @@ final class CallProgram {
   }
 
   /** Whether the block has a parameter for this one's asset. Those follow the method's own. */
-  static boolean takesAsset(Field parameter) {
+  public static boolean takesAsset(Field parameter) {
     return parameter.type().hasStack() && !parameter.type().equals(Type.TOKENS);
   }
 
-  static VerifiedProgram of(Signature method) {
+  /** The method that a program calls, if it is the very block that this class builds for it. */
+  public static Optional<Signature> methodOf(VerifiedProgram program) {
+    synchronized (JUDGED) {
+      return JUDGED.getOrAdd(program.hash(), () -> judge(program));
+    }
+  }
+
+  private static Optional<Signature> judge(VerifiedProgram program) {
+    Direct code = program.program().direct();
+    if (code == null || code.imports().size() != 1 || code.imports().getFirst().size() != 1) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(code.imports().getFirst().getFirst())
+          .filter(method -> of(method).hash().equals(program.hash()));
+    } catch (Refused _) {
+      return Optional.empty();
+    }
+  }
+
+  public static VerifiedProgram of(Signature method) {
     List<Field> parameters = new ArrayList<>(method.parameters());
     List<Type> drawn = new ArrayList<>();
     List<Header.Draw> draws = new ArrayList<>();
@@ -56,7 +85,7 @@ final class CallProgram {
         Field stack = parameters.get(i);
         if (takesAsset(stack)) {
           drawn.add(Type.stack(Type.FIRST_NAMED_ASSET + parameters.size()));
-          parameters.add(new Field(stack.name() + ServiceMethod.ASSET_SUFFIX, Type.ASSET));
+          parameters.add(new Field(stack.name() + ASSET_SUFFIX, Type.ASSET));
         } else {
           drawn.add(Type.TOKENS);
         }
@@ -76,7 +105,7 @@ final class CallProgram {
             parameters.stream()
                 .map(it -> new Header.Parameter(it.name(), it.type().counted().sort()))
                 .toList(),
-            List.of(Draft.PAYER, ServiceMethod.WALLET),
+            List.of("payer", PURSE),
             List.of(new Header.Import(IMPORT, ChannelType.PLAIN)),
             List.of(),
             List.of(),

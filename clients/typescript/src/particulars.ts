@@ -1,0 +1,129 @@
+import { callProgram } from "./call-program.js";
+import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
+import { type Data, decodeArguments } from "./data.js";
+import { decodeIntent, type Import, type Intent } from "./deployment.js";
+import { readHeader } from "./header.js";
+import type { Json } from "./json.js";
+import { readOutline } from "./outline.js";
+import { parseJson, type Peer } from "./peer.js";
+import { ApiError } from "./problem.js";
+import { Purse } from "./purse.js";
+import type { Receipt } from "./receipt.js";
+import { hasEarlier } from "./run.js";
+
+const IDS_MAX = 200;
+
+/** The bytes from which all of a deployment's particulars follow. */
+export interface SignedBytes {
+  readonly intent: Uint8Array;
+  /** Absent if no validator keeps the program. Nothing then has a name. */
+  readonly code?: Uint8Array;
+}
+
+/** Who signed a deployment, and what it called with which arguments. Its receipt proves them. */
+export interface Particulars {
+  readonly id: Hash;
+  /** Their addresses. The first is the caller. */
+  readonly signers: readonly Hash[];
+  /** The first paid the fuel. */
+  readonly purses: readonly { readonly name?: string; readonly address: Hash }[];
+  readonly arguments: readonly { readonly name?: string; readonly value: Data }[];
+  /** With the methods that a service or an `atomic` block may call of each. */
+  readonly imports: readonly (Import & { readonly methods?: readonly string[] })[];
+  /** Present only for the standard block, which calls this one method with just these arguments. */
+  readonly call?: { readonly service: Import; readonly method: string };
+  readonly intent: Intent;
+  /** Keep these beside the receipt's proof, for {@link verifyParticulars}. */
+  readonly bytes: SignedBytes;
+}
+
+/** Throws unless the bytes hash to the id, which the caller takes from a verified receipt. */
+export function verifyParticulars(id: Hash, bytes: SignedBytes): Particulars {
+  const { code } = bytes;
+  demand(Encoder.tagged("D").raw(bytes.intent).digest() === id, "that is another's intent");
+  const intent = Decoder.whole(bytes.intent, decodeIntent);
+  demand(!code || hashOf(code) === intent.program, "the program is not the one that was signed");
+  const header = code && readHeader(code);
+  const assumed = code && readOutline(code)?.imports;
+  const [service, method] = [intent.imports[0], assumed?.[0]?.[0]];
+  const isCall = service && method && hashOf(callProgram(method)) === intent.program;
+  return {
+    id,
+    signers: intent.signers.map((publicKey) => Purse.of({ publicKey }).address),
+    purses: intent.purses.map(({ address }, i) => ({ name: header?.purses[i], address })),
+    arguments: decodeArguments(intent.arguments).map((value, i) => ({
+      name: header?.parameters[i]?.name,
+      value,
+    })),
+    imports: intent.imports.map((it, i) => ({
+      ...it,
+      methods: assumed?.[i]?.map(({ name }) => name),
+    })),
+    ...(isCall && { call: { service, method: method.name } }),
+    intent,
+    bytes,
+  };
+}
+
+/** Whether it begins the run of a message that a service sent, which no one signed. */
+function isOfMessage(receipt: Receipt): boolean {
+  const { status, bound, reductions, debits } = receipt;
+  const isQueued = status === "running" && bound === 0n && reductions === 0n;
+  const isOfRun = status !== "refused" && status !== "follow-up";
+  return isOfRun && !isQueued && !hasEarlier(receipt) && debits.length === 0;
+}
+
+/** Gathers the particulars of some receipts, from as many validators as that takes. */
+export class ParticularsSearch {
+  readonly found = new Map<Hash, Particulars>();
+  readonly #ids: readonly Hash[];
+  readonly #minHeight: number;
+
+  constructor(receipts: readonly Receipt[]) {
+    const messages = new Set(receipts.filter(isOfMessage).map(({ id }) => id));
+    this.#ids = [...new Set(receipts.map(({ id }) => id))].filter((id) => !messages.has(id));
+    this.#minHeight = receipts.reduce((top, { height }) => Math.max(top, height), 0);
+  }
+
+  /** Throws `pruned` if the validator leaves any without its intent or its program. */
+  async askForTheRest(peer: Peer, signal: AbortSignal): Promise<void> {
+    const left = this.#ids.filter((id) => this.#isLacking(id));
+    while (left.length > 0) {
+      const ids = left.splice(0, IDS_MAX);
+      const items = await this.#fetch(ids, peer, signal);
+      const given = items.filter((it) => it.find("intent")).map((it) => this.#take(it, ids));
+      // A full answer leaves some out.
+      if (given.length > 0) left.push(...ids.filter((id) => !given.includes(id)));
+    }
+    if (this.#ids.some((id) => this.#isLacking(id)))
+      throw new ApiError("pruned", "it lacks some intents or programs");
+  }
+
+  #isLacking(id: Hash): boolean {
+    return this.found.get(id)?.bytes.code === undefined;
+  }
+
+  async #fetch(ids: Hash[], peer: Peer, signal: AbortSignal): Promise<Json[]> {
+    const request = {
+      path: `/v1/intents?minHeight=${this.#minHeight}`,
+      accept: "application/json",
+      body: new TextEncoder().encode(JSON.stringify({ ids })),
+    };
+    const answer = await peer.fetch(request, signal).catch((thrown: unknown) => {
+      const isOld = thrown instanceof ApiError && thrown.code === "no-such-path";
+      throw isOld ? new ApiError("pruned", "release 0.7.0 serves no intents") : thrown;
+    });
+    const items = parseJson(answer).get("intents").list();
+    demand(items.length <= ids.length, "it gave more intents than were asked for");
+    return items;
+  }
+
+  #take(item: Json, asked: readonly Hash[]): Hash {
+    const id = item.get("id").hash();
+    demand(asked.includes(id), "that intent was not asked for");
+    const bytes = { intent: item.get("intent").base64(), code: item.find("code")?.base64() };
+    const particulars = verifyParticulars(id, bytes);
+    if (this.#isLacking(id)) this.found.set(id, particulars);
+    return id;
+  }
+}

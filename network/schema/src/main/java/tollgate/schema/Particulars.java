@@ -1,0 +1,140 @@
+package tollgate.schema;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Signature;
+import tollgate.protocol.Call;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
+import tollgate.protocol.Parties;
+import tollgate.protocol.Verdict;
+
+/**
+ * Who signed a deployment, and what it called with which arguments. All of it follows from the id,
+ * so any receipt with that id proves it.
+ *
+ * @param program absent if no one still has it. Nothing then has a name
+ */
+public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
+  /** The ids in one request. */
+  public static final int IDS_MAX = History.ITEMS_MAX;
+
+  /** All that {@link #toJson} can have. A receipt has none of them. */
+  public static final Set<String> FIELDS =
+      Set.of("signers", "keys", "purses", "imports", "call", "arguments", "intent", "code");
+
+  /** The one method that was called, with just these arguments. */
+  public record Method(Name service, Hash pin, String method) {}
+
+  public Particulars {
+    if (program.isPresent()) {
+      if (!(Call.of(intent, program.get()) instanceof Verdict.Valid)) {
+        throw new MalformedException("the program is not the one that was signed");
+      }
+    }
+  }
+
+  /** Takes nothing from the readable copy. The caller compares the id. */
+  public static Particulars fromJson(JsonValue json, Function<Bytes, VerifiedProgram> checker) {
+    return new Particulars(
+        Decoder.whole(json.get("intent").base64(), Intent::decode),
+        json.find("code").map(it -> checker.apply(Bytes.wrap(it.base64()))));
+  }
+
+  public static VerifiedProgram check(Bytes code) {
+    if (Checker.check(code.array()) instanceof VerifiedProgram program) {
+      return program;
+    }
+    throw new MalformedException("the program does not check");
+  }
+
+  public Hash id() {
+    return intent.id();
+  }
+
+  /** Their addresses. The first is the caller. */
+  public List<Hash> signers() {
+    return Parties.of(intent).signers();
+  }
+
+  /** The first paid the fuel. */
+  public List<Hash> purses() {
+    return Parties.of(intent).purses();
+  }
+
+  /** In the order of the program's parameters. */
+  public List<Data> arguments() {
+    return intent.readArguments();
+  }
+
+  /**
+   * Present only for the standard block that calls one method. Any other program decides for itself
+   * what it calls, and with what.
+   */
+  public Optional<Method> call() {
+    return program
+        .flatMap(CallProgram::methodOf)
+        .map(
+            method -> {
+              Import service = intent.imports().getFirst();
+              return new Method(service.name(), service.pin(), method.name());
+            });
+  }
+
+  /** The methods of an import that a service or an {@code atomic} block may call. */
+  public Optional<List<String>> methodsOf(int importIndex) {
+    return program
+        .map(it -> it.program().direct())
+        .map(it -> it.imports().get(importIndex).stream().map(Signature::name).toList());
+  }
+
+  public int bytes() {
+    return intent.toBytes().length() + program.map(it -> it.bytes().length).orElse(0);
+  }
+
+  /** All but {@code intent} and {@code code} is a readable copy. */
+  public Map<String, @Nullable Object> toJson() {
+    Optional<Header> header = program.map(it -> it.program().header());
+    return Json.object(
+        "signers", signers(),
+        "keys", intent.keys(),
+        "purses",
+            numbered(
+                purses(),
+                (it, i) -> Json.object("name", header.map(h -> h.purses().get(i)), "address", it)),
+        "imports",
+            numbered(
+                intent.imports(),
+                (it, i) ->
+                    Json.object("name", it.name(), "pin", it.pin(), "methods", methodsOf(i))),
+        "call", call(),
+        "arguments",
+            numbered(
+                arguments(),
+                (it, i) ->
+                    Json.object(
+                        "name", header.map(h -> h.parameters().get(i).name()),
+                        "value", DataJson.of(it))),
+        "intent", Shapes.base64(intent.toBytes().array()),
+        "code", program.map(it -> Shapes.base64(it.bytes())));
+  }
+
+  private static <T> List<Object> numbered(List<T> items, BiFunction<T, Integer, Object> shape) {
+    return IntStream.range(0, items.size()).mapToObj(i -> shape.apply(items.get(i), i)).toList();
+  }
+}

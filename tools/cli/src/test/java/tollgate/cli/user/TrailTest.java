@@ -1,0 +1,198 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.ServiceMethod;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.Signature;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+
+/** A dispute over a sponsored driver's calls, settled on four real validators. */
+@Timeout(300)
+class TrailTest {
+  private static final String LOADS =
+      """
+      service "loads" ends never {
+        table done: Nat -> String<16>
+        method deliver(load: Nat, note: String<16>) { done.put(load, note) }
+      }""";
+
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+  private static NetworkFile network;
+  private static String driver;
+  private static JsonValue call;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+    network = devnet.network();
+    Files.writeString(folder.resolve("loads.rho"), LOADS);
+    run("deploy loads.rho --key dev:0");
+    run("key new driver.key");
+    driver = References.address(folder.resolve("driver.key").toString()).toString();
+    desk.awaitLaggards();
+    call =
+        run(
+            "call dev:0 loads deliver --key driver.key --payer dev:1 --key dev:1 --arg load=7"
+                + " --arg note=wet");
+    desk.awaitLaggards();
+  }
+
+  @AfterAll
+  static void stop() {
+    lease.close();
+  }
+
+  @Test
+  void aReceiptSaysWhoCalledWhatAndVerifiesOffline() throws IOException {
+    String id = call.get("id").text();
+    JsonValue receipt = run("receipt " + id);
+
+    assertThat(receipt.get("signers").list(JsonValue::text)).hasSize(2).startsWith(driver);
+    assertThat(receipt.get("call").get("method").text()).isEqualTo("deliver");
+    assertThat(desk.run("receipt " + id).out()).contains("deliver", "load = 7", "note = \"wet\"");
+    assertThat(verify(Json.toText(receipt)).json().find("uncovered")).isEmpty();
+  }
+
+  @Test
+  void noChangeToThemVerifies() throws IOException {
+    JsonValue receipt = run("receipt " + call.get("id").text());
+    JsonValue other = run("receipt " + run("transfer 1 --from dev:2 --to dev:3").get("id").text());
+    String text = Json.toText(receipt);
+    String intent = receipt.get("intent").text();
+    String code = receipt.get("code").text();
+
+    for (String forged :
+        List.of(
+            text.replace("\"deliver\"", "\"cancel\""),
+            text.replace("\"wet\"", "\"dry\""),
+            text.replace("[\"" + driver, "[\"" + Hash.ZERO),
+            text.replace(intent, other.get("intent").text())
+                .replace(code, other.get("code").text()),
+            text.replace(code, other.get("code").text()),
+            text.replace("\"intent\"", "\"x\""),
+            text.replace("\"code\"", "\"x\""))) {
+      assertThat(forged).isNotEqualTo(text);
+      assertThat(verify(forged).exitCode()).as(forged).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theDriversHistoryHasTheCallAndARefusal() throws IOException {
+    Call refused =
+        desk.run(
+            "transfer 5 --from driver.key --payer dev:1 --key dev:1 --to dev:3 --dry-run --json");
+    assertThat(refused.json().get("status").text()).isEqualTo("refused");
+    assertThat(refused.json().get("credits").list(it -> it.get("purse").text())).contains(driver);
+
+    JsonValue page = run("history driver.key --intents");
+    assertThat(page.get("receipts").list(it -> it.get("call").get("method").text()))
+        .containsExactly("deliver");
+    assertThat(verify(Json.toText(page)).exitCode()).isZero();
+    assertThat(verify(Json.toText(page).replace("\"wet\"", "\"dry\"")).errorCode())
+        .isEqualTo("altered");
+    assertThat(run("balance driver.key").get("balance").nat()).isZero();
+
+    try (Client client = Client.open(network)) {
+      var get = tollgate.client.http.Call.get("/v1/purses/" + driver + "/history?intents=true");
+      JsonValue served = client.validator(0).json(get).join();
+      assertThat(verify(Json.toText(served)).out()).contains("\"deliver\"", "\"verified\"");
+    }
+  }
+
+  @Test
+  void aCallThatWaitedForItsImportIsFoundBelowItsReceipt() throws IOException {
+    Files.writeString(folder.resolve("late.rho"), LOADS.replace("\"loads\"", "\"late\""));
+    run("deploy late.rho --key dev:0 --out late.json");
+    Deployment birth = DeploymentFile.read(folder.resolve("late.json"));
+    Signature deliver =
+        DeploymentFile.callOf(birth).program().program().service().published().getFirst();
+    Import pinned = new Import(new Name(References.address("dev:0"), "late"), birth.id());
+    Deployment early =
+        new ServiceMethod(pinned, deliver)
+            .draft(network.domain())
+            .signedBy(DevelopmentPurses.key(4))
+            .argument("load", 1)
+            .argument("note", "early")
+            .build();
+
+    try (Client client = Client.open(network)) {
+      var waiting = client.submit(early);
+      for (int i = 0; i < 5; i++) {
+        run("transfer 1 --from dev:2 --to dev:3");
+      }
+      run("submit late.json");
+      Receipt receipt = Session.receiptOf(early, waiting.join().fate()).receipt();
+
+      assertThat(client.particulars(List.of(receipt)).join().get(early.id()).arguments())
+          .containsExactly(new Data.Int(1), new Data.Text("early"));
+    }
+  }
+
+  @Test
+  void theLibraryPassesOverLiarsAndOldValidators() throws IOException {
+    JsonValue other = run("receipt " + run("transfer 1 --from dev:2 --to dev:3").get("id").text());
+    Hash id = call.get("id").hash();
+    Object swapped =
+        Json.object("id", id, "intent", other.get("intent"), "code", other.get("code"));
+    List<StandIns.Reply> lies =
+        List.of(
+            new StandIns.Reply(200, Json.object("intents", List.of(swapped))),
+            new StandIns.Reply(200, Json.object("intents", List.of())),
+            StandIns.Reply.of(new Problem(ErrorCode.NO_SUCH_PATH, "release 0.7.0")));
+    AtomicInteger asked = new AtomicInteger();
+    StandIns.Answers answers =
+        (_, path) ->
+            path.equals("/v1/intents")
+                ? lies.stream().skip(asked.getAndIncrement()).findFirst()
+                : Optional.empty();
+
+    try (StandIns standIns = new StandIns(network, answers);
+        Client client = Client.open(standIns.network)) {
+      Receipt receipt = client.receipt(id, 0).join().receipt();
+      assertThat(client.particulars(List.of(receipt)).join().get(id).call().orElseThrow().method())
+          .isEqualTo("deliver");
+    }
+  }
+
+  private static Call verify(String text) throws IOException {
+    Files.writeString(folder.resolve("saved.json"), text);
+    return desk.run("verify saved.json --json");
+  }
+
+  private static JsonValue run(String words) {
+    Call call = desk.run(words + " --json");
+    assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
+    return call.json();
+  }
+}
