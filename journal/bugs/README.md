@@ -8,7 +8,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [Some sources that lose a payment or a timer still prove](losses-that-the-checks-still-miss.md) | none | none |
 | [When a third fail at full load, one slow survivor can stop receipts for 20 s](needed-survivor-is-silent.md) | none | none |
 | [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | none |
 | [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | none |

@@ -16,5 +16,3 @@ A shortfall that only a dry run shows is still sent, and Java sends both kinds.
 
 **Fixed in 0.8.0,** with no dry run. [A program that pays may make no offer to a stranger outside `try`](../strangers-prices.md), as a source or built. Two tests that expected `submit` to hold back files signed with `--allow-faults` went with the idea of a dry run.
 A name that an import makes is priced when the program is built. Java prices it again once `Draft.against` has the import's code, and without that code refuses a program that could fault on the answer. TypeScript cannot read code, so it refuses every file that this release's `build` has not checked. It trusts that the import it pins is the one that the file was built against.
-
-[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.

@@ -18,5 +18,3 @@ A model tester then got a shortfall past it with `else return pay` in a private 
 Code that deals out tokens while they last says `stack.upTo(n)`, which compiles to existing operations and needs no new rules.
 
 **Cost.** Sound splits whose amount cannot be followed must say `else abort`. The manual's rent, the sealed auction and five of the ten test contracts were changed. Running services with such a split are called only with `--allow-faults`.
-
-[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.

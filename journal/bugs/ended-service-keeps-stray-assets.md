@@ -11,10 +11,10 @@
 
 **Fix.** Under rules 8 a service walks its list of accounts before it leaves, one in each turn, so the cut's budget for timers bounds the work. Where the heir has no account, the closing account's deposit opens one, in the same depositor's name. So the ledger does not grow, and a stranger cannot tie up the publisher's deposit.
 
-An account that cannot close stays: the heir or the service is frozen, or its deposit is still needed for a stack that calls it home. The heir's address goes into its entry in the list, which was empty, and goes when it does. `estate<money>(address, heir)` then needs no receipt.
+An account that cannot close stays: the heir or the service is frozen, or its deposit is still needed for a stack that calls it home. The heir's address stays for good, in the unit of the kept label, so `estate<money>(address, heir)` needs no receipt.
 
 **Other options.** Keeping the service until its accounts are empty would let anyone hold its deposit, with a frozen asset of their own. Paying at the thaw needs an index from heirs to estates, which no one has paid for.
 
-**What remains.** A payment after the service has gone still needs the id and the height, since an address that keeps nothing cannot name its heir.
+**Money that comes home later.** A tester had another service hold 700 tokens in the ended one's name. They came home after it had gone, and stayed. Now such an estate is listed in `OpenEstates`, and any change to one of its accounts, by a service or by plain code, gives that account a turn. Polling would have cost unpaid turns for as long as a stranger liked. While tokens are owed, one unit of the publisher's deposit stays, to open the heir's purse. An heir that has ended is passed over for its own heir. `EstatesTest` holds this.
 
-[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.
+**What remains.** A new payment to an estate that is no longer listed waits for `estate(address, heir)`. Noticing it would cost every new purse a lookup. So does money for an heir who has no purse and whose one kept deposit was used before.

@@ -17,4 +17,6 @@
 
 **Changed test.** `aTimerThatAStackPaysForAddsNoRowsPastTheCapacity` ran until no timer was left. Its timer now waits, so it runs 100 cuts, and also checks that the ledger did fill.
 
-[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.
+**Periods from `now()`.** A tester's rent set each timer for `now() + 1000`. The wait pushed the next one past the end, so its `else` ran, and the landlord again had 1,000 of 5,000. Now a service's `HeldClock` stops while a turn waits, and then skips from due time to due time until it has caught up.
+
+Two other repairs fail on paper. Putting the end off by the wait would let a stranger add periods to a rent with fixed due times. Shifting only the expression after `at` would miss a time that passes through a cell, or an `if (now() < ...)`. The cost of the clock is that such a turn can see an earlier `now()` than a call that ran during the wait.

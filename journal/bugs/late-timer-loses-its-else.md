@@ -14,5 +14,3 @@
 **What remains.** Bytes that were built earlier, with such an `else` and a method that calls `endAt`, [keep the flaw](old-bytes-keep-their-flaws.md). For them rules 7's repair stays: a turn that sets a timer, and leaves the end in the past and no timer due by it, is undone and runs again with the `else`.
 
 **Changed test.** `andThoughAnotherIsLateBesideIt` was expected to fail, and its source is now refused. `TimerElseTest` has that refusal, and two late timers under a fixed end.
-
-[Other inputs of this kind](losses-that-the-checks-still-miss.md) are still open.

@@ -64,11 +64,15 @@ public final class DroppedTimers {
 
   private static Stream<Term.Schedule> busyElses(Stream<Routine> routines, Program program) {
     Service service = Objects.requireNonNull(program.service());
-    Set<Term> seen = Returns.seenByCallers(program);
     // What an `else` would have refunded is still in its cell when `on end` runs.
     boolean endSeesCells =
         Subterms.of(Objects.requireNonNull(service.ending()).onEnd().body()).stream()
             .anyMatch(it -> it instanceof Term.Cell || it instanceof Term.Call);
+    boolean endSeesState =
+        endSeesCells
+            || Subterms.of(service.ending().onEnd().body()).stream()
+                .anyMatch(it -> it instanceof Term.Lookup || it instanceof Term.Scan);
+    Set<Term> seen = Returns.seen(program, endSeesState);
     return terms(routines, Term.Schedule.class)
         .filter(TimedMethods::goesOnIfUnset)
         .filter(

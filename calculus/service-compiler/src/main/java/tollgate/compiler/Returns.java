@@ -17,8 +17,11 @@ import tollgate.kernel.service.Term;
 final class Returns {
   private Returns() {}
 
-  /** The terms where it would skip the rest of a method, and a caller would then go on. */
-  static Set<Term> seenByCallers(Program program) {
+  /**
+   * The terms where it would skip the rest of a method, and other code could tell: a caller that
+   * goes on, or an {@code on end} that reads the state.
+   */
+  static Set<Term> seen(Program program, boolean endSeesState) {
     Service service = Objects.requireNonNull(program.service());
     List<Routine> routines = new ArrayList<>(service.methods());
     routines.add(Objects.requireNonNull(program.direct()).entry());
@@ -33,7 +36,7 @@ final class Returns {
         if (term instanceof Term.Call call && (resumed.get(i) || !last.contains(term))) {
           resumed.set(call.method());
         }
-        if (resumed.get(i) && !last.contains(term)) {
+        if ((endSeesState || resumed.get(i)) && !last.contains(term)) {
           seen.add(term);
         }
       }

@@ -2,52 +2,83 @@ package tollgate.runtime;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.Progress;
 import tollgate.machine.edition.Gate;
+import tollgate.runtime.storage.Family;
+import tollgate.runtime.storage.Records;
 import tollgate.runtime.value.Stack;
 
 /**
- * Hands the accounts of an ended service to its heir, one in each turn. Strangers can open any
- * number of them, so each brings its own deposit along. One that cannot go yet names the heir.
+ * The address of an ended service, whose money is its heir's. Its record stays for good, in the
+ * unit of its {@link KeptLabel}. Strangers can open any number of accounts there, so each goes in a
+ * turn of its own, and brings its own deposit along.
  */
-final class Estate {
+record Estate(Hash address, Hash service, Hash heir) {
   /** Before, only the assets among a service's arguments went to its heir. */
   static final Gate TAKES_EVERY_ASSET = Gate.since(8);
 
-  private Estate() {}
+  /** Money passes so many heirs that have ended themselves. */
+  private static final int GENERATIONS_MAX = 8;
+
+  static Estate of(Deployed service) {
+    return new Estate(service.address(), service.id(), service.charter().heir());
+  }
+
+  static @Nullable Estate find(Records records, Hash address) {
+    byte[] record = records.get(keyOf(address));
+    return record == null
+        ? null
+        : Decoder.whole(record, in -> new Estate(address, in.hash(), in.hash()));
+  }
+
+  /** Whether a service that had this address and this heir has gone. */
+  static boolean exists(ServiceCut cut, Hash address, Hash heir) {
+    Estate estate = cut.has(TAKES_EVERY_ASSET) ? find(cut.services.records, address) : null;
+    return estate != null && estate.heir.equals(heir);
+  }
+
+  void store(Records records) {
+    records.put(keyOf(address), new Encoder().hash(service).hash(heir).toArray());
+  }
 
   /** That of the next account to settle, if one is left. */
-  static @Nullable Hash nextAsset(ServiceCut cut, Hash address, Hash lastAsset) {
+  @Nullable Hash nextAsset(ServiceCut cut, Hash lastAsset) {
     return cut.has(TAKES_EVERY_ASSET) ? cut.services.assets.assetAfter(address, lastAsset) : null;
   }
 
-  /**
-   * Pays the heir from one account, if it can.
-   *
-   * @param isNamed whether the service pays it as it leaves, on its own deposit
-   */
-  static Optional<Result> settle(ServiceCut cut, Deployed service, Hash asset, boolean isNamed) {
-    Hash address = service.address();
-    Hash heir = service.charter().heir();
-    cut.count(Prices.rowTicks(0));
-    cut.countLoad(service);
-    // This goes when the account does.
-    cut.services.assets.nameHeir(asset, address, heir);
-    Transaction paying = new Transaction(cut, service.id(), service.charter().payer(), Cost.ZERO);
-    boolean needsDeposit = !cut.assets.isOpen(asset, heir);
-    if (isNamed
-        || cut.assets.available(asset, address) == 0
-        || paying.frozenOnWay(new Stack(asset, 1, address), heir) != null
+  /** The heir, or its own heir if it was a service that has gone. */
+  Hash payee(ServiceCut cut) {
+    Hash payee = heir;
+    for (int passed = 0; passed < GENERATIONS_MAX && cut.has(TAKES_EVERY_ASSET); passed++) {
+      Estate next = find(cut.services.records, payee);
+      if (next == null) {
+        break;
+      }
+      cut.count(Prices.rowTicks(0));
+      payee = next.heir;
+    }
+    return payee;
+  }
+
+  /** Pays the heir from one account, if it can. */
+  Optional<Result> settle(ServiceCut cut, Hash asset) {
+    Hash payee = payee(cut);
+    Transaction paying = new Transaction(cut, service, Hash.ZERO, Cost.ZERO);
+    boolean needsDeposit = !cut.assets.isOpen(asset, payee);
+    if (cut.assets.available(asset, address) == 0
+        || paying.frozenOnWay(new Stack(asset, 1, address), payee) != null
         || (needsDeposit && !cut.assets.isOnlyABalance(asset, address))) {
       return Optional.empty();
     }
     if (needsDeposit) {
-      cut.assets.shareDeposit(asset, address, heir);
+      cut.assets.shareDeposit(asset, address, payee);
     }
-    paying.payHeir(asset, address, heir);
+    paying.payHeir(asset, address, payee);
     Result result = paying.finish(Progress.Phase.LATER);
     if (needsDeposit) {
       cut.assets.closeWithoutRefund(asset, address);
@@ -55,8 +86,8 @@ final class Estate {
     return Optional.of(result);
   }
 
-  /** Whether {@link #settle} has left an account at this address for this heir. */
-  static boolean waitsFor(ServiceCut cut, Hash asset, Hash address, Hash heir) {
-    return cut.has(TAKES_EVERY_ASSET) && cut.services.assets.namesHeir(asset, address, heir);
+  /** An argument may name any bytes as an address. */
+  private static Hash keyOf(Hash address) {
+    return Family.ESTATE.key(address.hashed());
   }
 }

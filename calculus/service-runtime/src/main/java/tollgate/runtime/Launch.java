@@ -80,6 +80,9 @@ final class Launch {
             : publish(service, bindings);
 
     Value result = Evaluator.call(transaction, scope, direct.entry(), draws, null);
+    if (service != null) {
+      new Timers(transaction, scope).requireThatNoneIsDoomed();
+    }
     transaction.step(Prices.outputSteps(result.size()));
     return result;
   }

@@ -26,6 +26,9 @@ final class Layout {
   /** The {@link Upgrade} whose notice is running, if any. */
   static final byte[] POSTED_KEY = {0, 0};
 
+  /** Its {@link HeldClock}, while it is behind. */
+  static final byte[] CLOCK_KEY = {0, 1};
+
   /** Its key in the {@link Agenda}, if it has one. */
   static final byte[] TURN_KEY = {1};
 

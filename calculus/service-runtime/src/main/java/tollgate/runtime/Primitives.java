@@ -19,7 +19,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
   /** Null if it fails, and then nothing has changed. Each place among the operands is its stack. */
   @Nullable Value apply(Primitive op, Value[] x) {
     return switch (op) {
-      case NOW -> new Value.Int(transaction.cut.timeMs);
+      case NOW -> new Value.Int(transaction.nowMs);
       case HEIGHT -> new Value.Int(transaction.cut.height);
       case CALLER -> {
         if (caller == null) {
@@ -95,7 +95,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
           new Fault(
               Fault.Reason.NO_RIGHT,
               transaction.cut.has(Estate.TAKES_EVERY_ASSET) && Functions.clamp(x[2], -1, 0) < 0
-                  ? "none of that asset waits at that address for that heir, or either is frozen"
+                  ? "no service that has gone had that address and that heir, or either is frozen"
                   : "that is not the id, the height and the heir of a service that has gone, or either is frozen, or this call has collected too many");
       default -> Functions.failure(op, x);
     };
@@ -151,7 +151,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     };
   }
 
-  /** With a negative height, the id is the address of an account that names its heir. */
+  /** With a negative height, the id is the address of an {@link Estate}. */
   private @Nullable Value estate(
       @Nullable Hash asset, @Nullable Hash id, Value birth, @Nullable Hash heir) {
     ServiceCut cut = transaction.cut;
@@ -159,7 +159,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     if (asset == null
         || id == null
         || heir == null
-        || (height < 0 && !Estate.waitsFor(cut, asset, id, heir))
+        || (height < 0 && !Estate.exists(cut, id, heir))
         || height == cut.height
         || cut.services.catalog.has(id)
         || !transaction.accounts.hasRoomForEstate()) {

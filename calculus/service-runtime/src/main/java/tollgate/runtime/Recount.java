@@ -42,6 +42,7 @@ final class Recount {
           .ifPresent(it -> add(it.depositor(), 0, SignerRecord.UNITS));
       assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
+    services.estates.forEachDepositor(it -> add(it, 0, Prices.HOME_ROOM));
     assets.check();
     return new Census(
         held,

@@ -32,6 +32,7 @@ import tollgate.machine.value.Weight;
 import tollgate.runtime.asset.AssetCut;
 import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.storage.Family;
+import tollgate.runtime.value.Stack;
 
 /** The services' part of one cut. */
 public final class ServiceCut {
@@ -115,6 +116,11 @@ public final class ServiceCut {
   public List<Result> runDue(long ticksMax) {
     startMeter();
     List<Result> results = new ArrayList<>();
+    while (has(Estate.TAKES_EVERY_ASSET)
+        && ticks() < ticksMax / LIGHT_SHARE
+        && services.estates.nextMs().isPresent()) {
+      services.estates.takeTurn(this).map(this::notePayees).ifPresent(results::add);
+    }
     takeTurns(0, Agenda.HEAVIEST, ticksMax, results);
     for (int weight = 0; weight < Agenda.HEAVIEST; weight++) {
       takeTurns(weight, weight, ticks() + ticksMax / LIGHT_SHARE, results);
@@ -158,7 +164,8 @@ public final class ServiceCut {
 
   private Result notePayees(Result turn) {
     for (AssetMove move : turn.assets()) {
-      if (move.kind() == AssetMove.Kind.CREDIT && has(Estate.TAKES_EVERY_ASSET)) {
+      boolean isGain = move.kind() != AssetMove.Kind.DEBIT && move.amount() > 0;
+      if (isGain && has(Estate.TAKES_EVERY_ASSET)) {
         paidAssetsByTurns.add(move.purse());
       }
     }
@@ -270,6 +277,25 @@ public final class ServiceCut {
     return changes;
   }
 
+  /**
+   * Once it is finished and stored, gives a turn to each estate's account that it or the machine
+   * has changed. Returns more records to store.
+   */
+  public List<Outcome.Change> wakeEstates(List<Progress> ofMachine) {
+    OpenEstates estates = services.estates;
+    if (!has(Estate.TAKES_EVERY_ASSET) || estates.isEmpty()) {
+      return List.of();
+    }
+    for (int number = 0; number < touched.size(); number++) {
+      estates.noteChange(touched.get(number), Stack.TOKEN, timeMs);
+    }
+    assets.forEachChanged(it -> estates.noteChange(it.purse(), it.asset(), timeMs));
+    for (Progress progress : ofMachine) {
+      progress.credits().forEach(it -> estates.noteChange(it.purse(), Stack.TOKEN, timeMs));
+    }
+    return services.records.flush();
+  }
+
   /** Undoes the whole cut. */
   public void abandon() {
     services.records.discard();
@@ -313,6 +339,14 @@ public final class ServiceCut {
 
   boolean hasTouched(Hash purse) {
     return touched.has(purse);
+  }
+
+  /** Whether any contract holds tokens whose home is an address, or this cut has paid it some. */
+  boolean isOwedTokens(Hash address) {
+    long taken = collected.contains(address) ? world.balance(address) : 0;
+    return moved(address) + taken > 0
+        || services.held(address) > 0
+        || world.heldByPlainContracts(address) > 0;
   }
 
   /** It walks a program once in a cut, which has counted that program's load. */

@@ -155,7 +155,7 @@ final class ServiceState {
 
   /** Once {@code on end} has begun, the end is final. */
   void endAt(Value time) {
-    long nowMs = transaction.cut.timeMs;
+    long nowMs = transaction.nowMs;
     boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
     if (nowMs < storedEndMs || (sparesTimers && !isWindingUp())) {
       long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
@@ -171,7 +171,7 @@ final class ServiceState {
   /** Whether the end has come, and no timer is left that could move it. */
   boolean isOver() {
     OrderedMap.Entry first = Layout.firstTimer(map);
-    return transaction.cut.timeMs >= endMs()
+    return transaction.nowMs >= endMs()
         && (first == null || new Decoder(first.value()).nat() > endMs());
   }
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -58,6 +59,7 @@ public final class Services {
   final StoredPrograms programs;
   final Catalog catalog;
   final Agenda agenda;
+  final OpenEstates estates;
   final Holdings holdings;
   final AssetRecords assets;
   private final RecordSource source;
@@ -71,6 +73,7 @@ public final class Services {
     this.programs = new StoredPrograms(records, CutSize.of(edition, tariff));
     this.catalog = new Catalog(records, programs);
     this.agenda = new Agenda(edition, records, programs);
+    this.estates = new OpenEstates(records);
     this.assets = new AssetRecords(records);
     this.holdings = new Holdings(records, source);
   }
@@ -181,9 +184,9 @@ public final class Services {
     return catalog.hasRetired(deployment);
   }
 
-  /** When the earliest timer or end is due. */
+  /** When the earliest timer or end is due, or an estate has something to settle. */
   public OptionalLong nextDueMs() {
-    return agenda.nextMs();
+    return LongStream.concat(agenda.nextMs().stream(), estates.nextMs().stream()).min();
   }
 
   /** The tokens in services whose home is a purse. */

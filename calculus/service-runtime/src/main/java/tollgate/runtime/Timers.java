@@ -10,6 +10,7 @@ import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.TimedMethods;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
@@ -40,7 +41,8 @@ record Timers(Transaction transaction, Scope scope) {
     }
     long askedMs = Math.max(0, dueMs);
     long filedMs = filedMs(askedMs);
-    if (isSureToBeDropped(filedMs) && TimedMethods.goesOnIfUnset(term)) {
+    // An abort tells a caller. In a turn it could only undo the service's last work.
+    if (isSureToBeDropped(filedMs) && (transaction.isSigned || TimedMethods.goesOnIfUnset(term))) {
       return "the service ends before this timer is due";
     }
     Cost held = Prices.timer(signature);
@@ -56,7 +58,7 @@ record Timers(Transaction transaction, Scope scope) {
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
         return "the stack has too few tokens to pay for the timer";
       }
-      transaction.hasSetLateTimer |= transaction.cut.timeMs >= service.endMs();
+      transaction.hasSetLateTimer |= transaction.nowMs >= service.endMs();
       payer = fuel.home();
       transaction.accounts.handovers.useUp(fuel.split(tokens));
       transaction.accounts.holdFuel(payer, held.steps(), service.id());
@@ -68,6 +70,9 @@ record Timers(Transaction transaction, Scope scope) {
         new Layout.Timer(
             filedMs, transaction.deployment, payer, held.steps(), held.room(), number, stored);
     scope.state().add(timer, askedMs);
+    if (isStarting() && !TimedMethods.goesOnIfUnset(term)) {
+      transaction.neededUntilMs = Math.max(transaction.neededUntilMs, filedMs);
+    }
     return null;
   }
 
@@ -78,11 +83,27 @@ record Timers(Transaction transaction, Scope scope) {
       return false;
     }
     ServiceState state = scope.state();
-    if (cut.timeMs >= state.endMs() && state.isWindingUp()) {
+    if (transaction.nowMs >= state.endMs() && state.isWindingUp()) {
       return true;
     }
-    boolean isStarting = transaction.isSigned && transaction.deployment.equals(state.deployed.id());
-    return filedMs > state.endMs() && !isStarting && cut.fixesEndAtStart(state.deployed.program());
+    return filedMs > state.endMs()
+        && !isStarting()
+        && cut.fixesEndAtStart(state.deployed.program());
+  }
+
+  private boolean isStarting() {
+    return transaction.isSigned && transaction.deployment.equals(scope.state().deployed.id());
+  }
+
+  /** After {@code on start}, which may have fixed the end since it set a timer that it needs. */
+  void requireThatNoneIsDoomed() {
+    ServiceCut cut = transaction.cut;
+    if (cut.has(TAKE_THEIR_ELSE_PAST_A_FINAL_END)
+        && transaction.neededUntilMs > scope.state().endMs()
+        && cut.fixesEndAtStart(scope.program)) {
+      throw new Fault(
+          Fault.Reason.OUT_OF_RANGE, "the service ends before a timer of `on start` is due");
+    }
   }
 
   /**
@@ -92,7 +113,7 @@ record Timers(Transaction transaction, Scope scope) {
    */
   private boolean hasEnded(long filedMs) {
     Deployed service = scope.state().deployed;
-    long nowMs = transaction.cut.timeMs;
+    long nowMs = transaction.nowMs;
     if (transaction.lack == Transaction.Lack.TIME && nowMs >= scope.state().endMs()) {
       return true;
     }
@@ -112,7 +133,7 @@ record Timers(Transaction transaction, Scope scope) {
     if (!transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)) {
       return askedMs;
     }
-    long nowMs = transaction.cut.timeMs;
+    long nowMs = transaction.nowMs;
     long presentMs = Math.min(nowMs, scope.state().deployed.endMs());
     if (askedMs == nowMs) {
       return presentMs;

@@ -45,6 +45,9 @@ final class Transaction {
   /** When it should have run, which for a timer may be before this cut. */
   long dueMs;
 
+  /** Its {@code now()}: the cut's time, unless its service has a {@link HeldClock}. */
+  long nowMs;
+
   /** What an earlier attempt at this turn lacked for the timers that stacks pay for. */
   enum Lack {
     NOTHING,
@@ -56,6 +59,9 @@ final class Transaction {
 
   /** Whether a stack has paid for a timer once the time of the end had come. */
   boolean hasSetLateTimer;
+
+  /** When the last timer is due that {@code on start} would not have gone on without. */
+  long neededUntilMs;
 
   /** Whether it was undone because the end would drop those. */
   boolean hasSetDoomedTimers;
@@ -91,6 +97,7 @@ final class Transaction {
     this.payer = payer;
     this.limit = limit;
     this.dueMs = cut.timeMs;
+    this.nowMs = cut.timeMs;
     this.recordTicksBefore = cut.recordTicks();
   }
 

@@ -42,6 +42,7 @@ final class Turn {
   private final Deployed service;
   private final OrderedMap state;
   private final Charter charter;
+  private final HeldClock clock;
 
   /** No later turn of the service comes before this. */
   private long nextMs;
@@ -51,6 +52,7 @@ final class Turn {
     this.service = service;
     this.state = service.state();
     this.charter = service.charter();
+    this.clock = new HeldClock(state, cut.timeMs);
     this.nextMs = cut.timeMs;
   }
 
@@ -60,6 +62,7 @@ final class Turn {
     byte[] windingUp = state.get(Layout.WINDING_UP_KEY);
     if (windingUp == null || state.ceiling(Layout.CONTENTS) != null) {
       Optional<Result> result = windingUp != null ? Optional.of(sendSliceHome()) : runCode();
+      clock.dropIfCaughtUp(cut.current(service));
       agenda.file(cut.current(service), nextMs);
       return result;
     }
@@ -72,13 +75,17 @@ final class Turn {
       agenda.file(service, cut.timeMs + 1);
       return Optional.empty();
     }
-    Hash asset = Estate.nextAsset(cut, charter.address(), progress.lastAsset());
+    Estate estate = Estate.of(service);
+    Hash asset = estate.nextAsset(cut, progress.lastAsset());
     if (asset == null) {
-      return Optional.of(leave());
+      return Optional.of(leave(estate));
     }
     state.put(Layout.WINDING_UP_KEY, new Layout.WindingUp(progress.hasWaited(), asset).toBytes());
     agenda.file(service, cut.timeMs);
-    return Estate.settle(cut, service, asset, namedAssets().anyMatch(asset::equals));
+    cut.count(Prices.rowTicks(0));
+    cut.countLoad(service);
+    // It pays those that it names as it leaves, on its own deposit.
+    return namedAssets().anyMatch(asset::equals) ? Optional.empty() : estate.settle(cut, asset);
   }
 
   private boolean isBeingPaid() {
@@ -110,6 +117,7 @@ final class Turn {
         state.put(entry.key(), entry.value());
         return putOff(firing, timer.dueMs());
       }
+      clock.goOnFrom(firing.nowMs);
       return Optional.of(firing.finish(Progress.Phase.LATER));
     }
     if (posted != null && upgradeMs <= untilMs) {
@@ -123,6 +131,7 @@ final class Turn {
     state.put(Layout.WINDING_UP_KEY, new byte[0]);
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
     Transaction transaction = prepaid(service.id(), charter.payer(), onEnd.cost());
+    transaction.nowMs = clock.nowMs(service.endMs());
     boolean mayWait = cut.has(OTHERS_CHOOSE_NO_BRANCH);
     if (!mayWait) {
       new Upgrades(transaction, service).withdraw();
@@ -164,6 +173,7 @@ final class Turn {
   /** All that the service has to do waits behind it, and so stays in order. */
   private Optional<Result> putOff(Transaction turn, long dueMs) {
     turn.abandon();
+    clock.stopAt(turn.nowMs);
     nextMs += Math.clamp((cut.timeMs - dueMs) / RETRY_SHARE, RETRY_MS_MIN, RETRY_MS_MAX);
     return Optional.empty();
   }
@@ -174,6 +184,7 @@ final class Turn {
     Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
     Transaction firing = prepaid(timer.cause(), timer.payer(), held);
     firing.dueMs = timer.dueMs();
+    firing.nowMs = clock.nowMs(timer.dueMs());
     firing.lack = lack;
     Value arguments = firing.accounts.release(timer.arguments(), service.id(), entry.key());
     boolean isLimited = lack != Transaction.Lack.ROOM && cut.has(TIMERS_KEEP_TO_CAPACITY);
@@ -224,12 +235,14 @@ final class Turn {
   }
 
   /** The service's own deposit opens the heir's purse and accounts, if it must. */
-  private Result leave() {
+  private Result leave(Estate estate) {
     boolean keepsLabel = KeptLabel.isKept(cut, charter);
     long units = charter.units() - (keepsLabel ? KeptLabel.keep(cut.services, charter) : 0);
+    units -= cut.has(Estate.TAKES_EVERY_ASSET) ? keep(estate) : 0;
     Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
-    transaction.payHeir(Stack.TOKEN, charter.address(), charter.heir());
-    namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), charter.heir()));
+    Hash payee = estate.payee(cut);
+    transaction.payHeir(Stack.TOKEN, charter.address(), payee);
+    namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), payee));
     new Upgrades(transaction, service).refundLast();
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
@@ -237,6 +250,21 @@ final class Turn {
     cut.count(Prices.rowTicks(0));
     cut.countLoad(service);
     return transaction.finish(Progress.Phase.LATER);
+  }
+
+  /** Stores the estate, and returns the units of the service's deposit that stay with it. */
+  private long keep(Estate estate) {
+    Hash address = estate.address();
+    estate.store(cut.services.records);
+    cut.count(Prices.rowTicks(0));
+    if (cut.isOwedTokens(address)) {
+      cut.services.estates.add(address, charter.payer(), cut.timeMs);
+      return Prices.HOME_ROOM;
+    }
+    if (cut.paidAssetsByTurns.contains(address) || estate.nextAsset(cut, Hash.ZERO) != null) {
+      cut.services.estates.add(address, cut.timeMs);
+    }
+    return 0;
   }
 
   /** A transaction with fuel and room that the service has held for it. */

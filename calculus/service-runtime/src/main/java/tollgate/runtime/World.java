@@ -16,6 +16,10 @@ public interface World {
     return balance(address) > 0;
   }
 
+  default long heldByPlainContracts(Hash home) {
+    return 0;
+  }
+
   /** Whether a plain contract is published under a label. */
   default boolean hasLabel(Hash publisher, String label) {
     return false;

@@ -109,6 +109,7 @@ final class CutRun {
     CutStanding standing = new CutStanding(books, pricing, draws, room, cut.timeMs());
     List<Ruling> rulings = draws.explained(Merge.judge(order, cut.timeMs(), standing));
     Outcome outcome = run(order, rulings, standing, entries.surplus());
+    direct.wakeEstates(outcome.progress(), workers);
 
     EncodedReceipts receipts =
         new EncodedReceipts(receipts(direct.progressWith(outcome.progress())), workers);

@@ -16,6 +16,7 @@ import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.Budget;
 import tollgate.machine.Elsewhere;
+import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Purses;
 import tollgate.machine.edition.Gate;
@@ -99,6 +100,11 @@ final class DirectCalls implements Elsewhere {
     @Override
     public long balance(Hash address) {
       return balances.balance(address);
+    }
+
+    @Override
+    public long heldByPlainContracts(Hash home) {
+      return books.machine().held(home);
     }
 
     @Override
@@ -210,6 +216,14 @@ final class DirectCalls implements Elsewhere {
   void store(Workers workers) {
     closeAccounts();
     Books.serviceRecords(books.store()).write(cut.finish(), workers);
+  }
+
+  /** After the machine's part, since that too can send money home to an ended service. */
+  void wakeEstates(List<Progress> ofMachine, Workers workers) {
+    List<Outcome.Change> changes = cut.wakeEstates(ofMachine);
+    if (!changes.isEmpty()) {
+      Books.serviceRecords(books.store()).write(changes, workers);
+    }
   }
 
   /** The purses as the machine is to see them. */

@@ -461,7 +461,7 @@ class AssetsTest {
     return exchange.ledger.asset(usd).orElseThrow().supply();
   }
 
-  private static Hash dollarOf(Published issuer) {
+  static Hash dollarOf(Published issuer) {
     return new Service.Asset("dollar", true).idIn(issuer.entry().authorized().id());
   }
 
@@ -477,7 +477,7 @@ class AssetsTest {
     return text(wallet(user));
   }
 
-  private static String text(Hash address) {
+  static String text(Hash address) {
     return "\"%s\".toAddress()".formatted(TextForm.ADDRESS.format(address));
   }
 }

@@ -53,6 +53,31 @@ class FullLedgerTimersTest {
     assertThatAllIsPaidOnceThereIsRoom();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_103_500, 1_200_000})
+  void periodsThatCountFromNowStillFitBeforeTheEnd(long freedMs) {
+    String rent = rentWith("ends by 1_105_000 to owner", ROW).replace("at due +", "at now() +");
+    story.call(1, "rent.begin(draw(wallet, 50))", story.deploy("rent", rent));
+    fill();
+    passUntil(freedMs);
+
+    assertThatAllIsPaidOnceThereIsRoom();
+  }
+
+  @Test
+  void aTurnThatWaitedSeesItsOwnTimeAndLaterOnesTheTrueTime() {
+    String rent = rentWith("ends never", ROW + "; emit(now())").replace("+ 1000", "+ 60_000");
+    story.call(1, "rent.begin(draw(wallet, 30))", story.deploy("rent", rent));
+    fill();
+    passUntil(1_170_000);
+    story.call(2, "hoard.free()", hoard);
+    passUntil(1_210_000);
+    exchange.nowMs = 1_300_000;
+    exchange.cut();
+
+    assertThat(events()).containsExactly("1100050", "1160000", "1300050");
+  }
+
   @Test
   void itIsTriedLessOftenAsItGetsLater() {
     beginRent("ends never", ROW);

@@ -556,12 +556,16 @@ class ServiceEndTest {
     story.call(1, "outer.pass(draw(wallet, 70))", outer);
     assertThat(Exchange.faults(story.call(0, claim))).containsExactly("no-right");
     exchange.runOut();
-    assertThat(exchange.money(0)).isEqualTo(MONEY);
-
-    story.call(1, claim);
-    assertThat(exchange.money(1)).isEqualTo(MONEY - 70);
-    story.call(0, claim + "; " + claim);
     assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
+
+    story.call(
+        1,
+        "deposit(draw(wallet, 5), %s)"
+            .formatted(claim.replace("wallet", AssetsTest.text(Exchange.wallet(0).address()))));
+    story.call(1, claim);
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 75);
+    story.call(0, claim + "; " + claim);
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 75);
     assertNothingIsLeft();
   }
 

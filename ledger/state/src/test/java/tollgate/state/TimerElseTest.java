@@ -59,6 +59,32 @@ class TimerElseTest {
     assertThat(eventsByTheEnd()).containsExactly("\"never\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"else abort \"too late\"", ""})
+  void aCallThatNeedsSuchATimerAborts(String otherwise) {
+    Published service =
+        deploy(
+            """
+            on start { endAt(1_010_000) }
+            private method ring() { emit("rang") }
+            method set(due: Int) { ring() at due %s }"""
+                .formatted(otherwise));
+    assertThat(Exchange.faults(story.call(1, "s.set(1_010_001)", service))).hasSize(1);
+    story.call(1, "s.set(1_010_000)", service);
+    assertThat(eventsByTheEnd()).containsExactly("\"rang\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s; endAt(1_010_000)", "endAt(1_010_000); %s"})
+  void andSoDoesAStartThatNeedsOne(String start) {
+    String members = "private method ring() { emit(1) }\n on start { " + start + " }";
+    String late = members.formatted("ring() at 1_010_001 else abort \"too late\"");
+    assertThat(Exchange.faults(story.run(story.draft("s", SERVICE.formatted("", late)).entry())))
+        .containsExactly("out-of-range");
+    deploy(late.replace("1_010_001", "1_010_000"));
+    assertThat(eventsByTheEnd()).containsExactly("1");
+  }
+
   @Test
   void aTurnWhoseElseOnlyAbortsIsNotUndoneByAnEarlyEnd() {
     deploy(
@@ -115,6 +141,20 @@ class TimerElseTest {
             + CLOSE;
     assertThat(codeOf(prove(members.formatted(turn)))).isEqualTo("dropped-else");
     assertThat(prove(members.formatted("emit(2); relay()"))).isInstanceOf(Proof.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"if (not armed) { emit(1) }", "if (not marks.has(1)) { emit(1) }"})
+  void norSkipWhatTheEndWouldSee(String end) {
+    String members =
+        """
+        cell armed: Bool
+        table marks: Nat -> ()
+        private method pay() { armed = false; pay() at now() + 1000 from fuel else return; armed = true; marks.put(1) }
+        """
+            + CLOSE;
+    assertThat(prove(members)).isInstanceOf(Proof.class);
+    assertThat(codeOf(prove(members + "on end { %s }".formatted(end)))).isEqualTo("dropped-else");
   }
 
   @Test

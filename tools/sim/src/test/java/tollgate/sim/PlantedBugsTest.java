@@ -161,7 +161,7 @@ class PlantedBugsTest {
   void anEndThatPaysThePublisherInPlaceOfTheHeir() throws Exception {
     plant(
         SERVICES + "Turn.java",
-        "TOKEN, charter.address(), charter.heir()",
+        "TOKEN, charter.address(), payee",
         "TOKEN, charter.address(), charter.bindings().signer()");
     assertThat(hunt(Traffic.CLUB, Fault.KILL, "owes .HEIR")).isPresent();
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -149,6 +150,15 @@ public final class AssetCut {
     if (!entry.changesList && entry.before.isEmpty() != entry.after().isEmpty()) {
       entry.changesList = true;
       changedLists++;
+    }
+  }
+
+  /** Each account that a finished transaction has moved. */
+  public void forEachChanged(Consumer<AssetAccount> action) {
+    for (Entry entry : entries.values()) {
+      if (!entry.lastDeployment.equals(Hash.ZERO)) {
+        action.accept(entry.before);
+      }
     }
   }
 

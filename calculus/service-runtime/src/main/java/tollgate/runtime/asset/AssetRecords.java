@@ -1,7 +1,6 @@
 package tollgate.runtime.asset;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +45,6 @@ public final class AssetRecords {
   public @Nullable Hash assetAfter(Hash purse, Hash asset) {
     OrderedMap.Entry next = listOf(purse).ceiling(OrderedMap.successor(asset.toBytes()));
     return next == null ? null : Hash.read(next.key(), 0);
-  }
-
-  /** Keeps an ended service's heir with one of its accounts, until that closes. */
-  public void nameHeir(Hash asset, Hash address, Hash heir) {
-    listOf(address).put(asset.toBytes(), heir.toBytes());
-  }
-
-  public boolean namesHeir(Hash asset, Hash address, Hash heir) {
-    return Arrays.equals(listOf(address).get(asset.toBytes()), heir.toBytes());
   }
 
   public void put(Issue issue) {

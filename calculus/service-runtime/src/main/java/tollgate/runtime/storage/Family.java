@@ -31,7 +31,11 @@ public enum Family {
   /** The root of the set of the assets in which a purse has an account. */
   ASSETS_OF_PURSE,
   /** A label whose service has ended early. */
-  KEPT_LABEL;
+  KEPT_LABEL,
+  /** The heir of a service that has gone. */
+  ESTATE,
+  /** The roots of the maps of the estates that money may yet come home to. */
+  OPEN_ESTATES;
 
   private static final int SHIFT = Long.SIZE - Byte.SIZE;
 

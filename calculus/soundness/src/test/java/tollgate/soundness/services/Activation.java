@@ -49,6 +49,7 @@ final class Activation {
   /** The service that this deploys, if any. */
   private Model.Party starting;
 
+  private long neededUntilMs;
   private long steps;
   private int events;
 
@@ -61,6 +62,10 @@ final class Activation {
     starting = routine.equals(party.code().entry()) ? party : null;
     try {
       call(party, routine, arguments, null);
+      require(
+          neededUntilMs == 0
+              || neededUntilMs <= newEnds.getOrDefault(party, party.endMs)
+              || EndMoves.afterStart(party.code()));
     } catch (Exit _) {
       return new Model.Effect(true, steps, 0);
     }
@@ -419,11 +424,14 @@ final class Activation {
     boolean owesElse = timer.otherwise() != null && !isAbort(timer.otherwise());
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
-        || (neverFires && owesElse)
+        || (neverFires && (owesElse || !model.isTurn))
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
         || (timer.fuel() != null && !fits(Type.TOKENS, eval(timer.fuel())))
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
       return Failure.FAILED;
+    }
+    if (frame.party().equals(starting) && !owesElse) {
+      neededUntilMs = Math.max(neededUntilMs, filedMs);
     }
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
     frame.party().timers.add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor));

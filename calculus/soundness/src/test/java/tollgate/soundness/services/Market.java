@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.AssetAccount;
 import tollgate.machine.Census;
+import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
@@ -29,6 +31,8 @@ import tollgate.runtime.Services;
 import tollgate.runtime.World;
 import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.storage.Family;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.storage.Records;
 import tollgate.soundness.services.Values.Holder;
 
 /**
@@ -85,7 +89,8 @@ final class Market {
     List<Result> due = cut.runDue(Long.MAX_VALUE);
     List<Result> called = calls.stream().map(cut::run).toList();
     List<Result> refunds = cut.closeAccounts();
-    cut.finish().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));
+    cut.finish().forEach(this::store);
+    cut.wakeEstates(List.of()).forEach(this::store);
     for (var opened : cut.openedPurses()) {
       assertThat(balances.put(opened.address(), 0L)).as("a purse is opened once").isNull();
       purseDeposits += UNIT_TOKENS;
@@ -120,6 +125,16 @@ final class Market {
   Map<Hash, Long> lodged() {
     return accounts().stream()
         .collect(Collectors.toMap(AssetAccount::depositor, _ -> UNIT_TOKENS, Long::sum));
+  }
+
+  /** The payer of each deposit that an estate keeps for its heir's purse. */
+  List<Hash> estateDepositors() {
+    Records stored = new Records(Edition.NEWEST, RecordSource.of(records));
+    OrderedMap open = new OrderedMap(stored, Family.OPEN_ESTATES.key(0));
+    return Stream.iterate(open.first(), Objects::nonNull, open::after)
+        .filter(it -> it.value().length > 0)
+        .map(it -> Hash.read(it.value(), 0))
+        .toList();
   }
 
   /** What the merge would let a purse draw of an asset other than the token. */
@@ -161,6 +176,10 @@ final class Market {
         .flatExtracting(result -> result.progress().notices())
         .noneMatch(it -> it.reason() == Fault.Reason.RAN_DRY)
         .noneMatch(it -> it.reason() == Fault.Reason.WORK_LIMIT);
+  }
+
+  private void store(Outcome.Change change) {
+    records.compute(change.key(), (_, _) -> change.value());
   }
 
   private void debit(DirectCall call) {

@@ -122,6 +122,9 @@ final class Model {
   /** When the present transaction fell due. */
   long dueMs;
 
+  /** Whether a timer or an end is running, and no call. */
+  boolean isTurn;
+
   long timeMs;
 
   Model() {
@@ -141,9 +144,11 @@ final class Model {
     lodged.forEach(
         (payer, tokens) -> collectable.merge(Holder.ofTokens(payer), -tokens, Long::sum));
     frozen = Set.copyOf(frozenNext);
+    isTurn = true;
     for (Hash id : List.copyOf(services.keySet())) {
       catchUp(id);
     }
+    isTurn = false;
     return calls.stream().map(this::run).toList();
   }
 
@@ -179,7 +184,7 @@ final class Model {
   Hash successor(Hash address) {
     return services.values().stream()
         .filter(party -> party.isGone && party.address.equals(address))
-        .map(party -> heir(party.call.instance()))
+        .map(party -> successor(heir(party.call.instance())))
         .findFirst()
         .orElse(address);
   }

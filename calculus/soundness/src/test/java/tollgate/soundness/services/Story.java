@@ -131,6 +131,9 @@ final class Story {
     market
         .lodged()
         .forEach((purse, tokens) -> balances.merge(Holder.ofTokens(purse), tokens, Long::sum));
+    for (Hash payer : market.estateDepositors()) {
+      balances.merge(Holder.ofTokens(payer), Market.UNIT_TOKENS, Long::sum);
+    }
     for (Model.Party party : model.services.values()) {
       if (party.isGone && market.has(party.call.id())) {
         long deposit = party.prepaid() - Model.tokens(party.service.ending().onEnd().cost());
