@@ -21,7 +21,9 @@ public interface Loop {
     /** Checks what clients submit. */
     DOOR,
     /** Slow disk work: snapshots, pruning and serving old data. */
-    BULK
+    BULK,
+    /** Merges recent changes for peers that are behind. */
+    SERVE
   }
 
   /** Microseconds since 1970 by this machine's clock, which may be wrong and may jump. */

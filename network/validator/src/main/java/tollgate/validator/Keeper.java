@@ -165,10 +165,9 @@ final class Keeper {
       case Message.PieceRequest request -> snapshots.onRequest(peer, request);
       case Message.Piece piece -> epoch.recovery.onPiece(peer, piece);
       case Message.RouteRequest request ->
-          peers.servePiece(peer, leaps.replyTo(request, /* isGuest= */ false));
+          peers.serveMerge(peer, leaps.replyTo(request, /* isGuest= */ false));
       case Message.RouteReply reply -> epoch.leaper.onRoute(peer, reply);
-      case Message.ChangesRequest request ->
-          peers.servePiece(peer, leaps.replyTo(request, /* isGuest= */ false));
+      case Message.ChangesRequest request -> leaps.serve(peers, peer, request);
       case Message.ChangesSlice slice -> epoch.leaper.onSlice(peer, slice);
       case Message.HistoryRequest request -> server.onRequest(peer, request);
       case Message.HistorySlice slice -> backfill.onSlice(peer, slice);

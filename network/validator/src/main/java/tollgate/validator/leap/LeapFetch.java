@@ -16,11 +16,8 @@ import tollgate.validator.peers.Peers;
 
 /** Brings one leap from one peer: its route, and then its changes. It believes none of it. */
 final class LeapFetch {
-  /** Our own loop may be slow to read the answer. */
-  private static final long ANSWER_MICROS = 2_000_000;
-
-  /** So it must bring 2 MB a second. */
-  private static final long MICROS_PER_SLICE = 220_000;
+  /** The longest silence. Our own loop may be slow to read an answer. */
+  static final long ANSWER_MICROS = 2_000_000;
 
   /** Half of what a link holds, so that the server's votes find room there. */
   private static final int SLICES_ASKED_MAX = 8;
@@ -35,14 +32,23 @@ final class LeapFetch {
   final long afterHeight;
 
   private final Peers peers;
+  private final int bytesMax;
+  private final long microsPerSlice;
+  private final long askedMicros;
   private final Set<Message.ChangesRequest> owed = new HashSet<>();
   private State state = State.FETCHING;
   private long deadlineMicros;
   private @Nullable Route route;
   private byte[] changes = {};
   private int askedBytes;
+  private long tookMicros;
 
-  LeapFetch(Peers peers, int server, Message.RouteRequest request, long nowMicros) {
+  /** Each slice that comes earns the server {@code microsPerSlice}. What it claims earns none. */
+  LeapFetch(
+      Peers peers, int server, Message.RouteRequest request, long microsPerSlice, long nowMicros) {
+    this.bytesMax = request.bytesWanted();
+    this.microsPerSlice = microsPerSlice;
+    this.askedMicros = nowMicros;
     this.peers = peers;
     this.server = server;
     this.afterHeight = request.afterHeight();
@@ -54,9 +60,22 @@ final class LeapFetch {
     return state;
   }
 
-  boolean isLost(long nowMicros) {
-    return state == State.FETCHING
-        && (nowMicros > deadlineMicros || !peers.answers(server, Message.RouteRequest.KIND));
+  boolean isLate(long nowMicros) {
+    return state == State.FETCHING && nowMicros > deadlineMicros;
+  }
+
+  boolean isLost() {
+    return state == State.REFUSED
+        || (state == State.FETCHING && !peers.answers(server, Message.RouteRequest.KIND));
+  }
+
+  boolean hasRoute() {
+    return route != null;
+  }
+
+  /** Once it is whole: how long it took. */
+  long tookMicros() {
+    return tookMicros;
   }
 
   Route route() {
@@ -65,21 +84,26 @@ final class LeapFetch {
 
   /** Throws {@link MalformedException} at a lie. */
   void onRoute(Message.RouteReply reply, long nowMicros) {
-    if (route != null || reply.afterHeight() != afterHeight) {
+    if (state != State.FETCHING || route != null || reply.afterHeight() != afterHeight) {
       return;
     }
     if (reply.route().length() == 0) {
       state = State.REFUSED;
       return;
     }
-    route = Decoder.whole(reply.route().array(), Route::decode);
-    changes = new byte[route.changesBytes()];
-    deadlineMicros =
-        nowMicros + ANSWER_MICROS + MICROS_PER_SLICE * Math.ceilDiv(changes.length, SLICE_BYTES);
-    askForMore();
+    Route offered = Decoder.whole(reply.route().array(), Route::decode);
+    // An honest server offers more than is wanted if its nearest landing is that far.
+    if (offered.changesBytes() > bytesMax) {
+      state = State.REFUSED;
+      return;
+    }
+    route = offered;
+    changes = new byte[offered.changesBytes()];
+    deadlineMicros = nowMicros + ANSWER_MICROS;
+    askForMore(nowMicros);
   }
 
-  void onSlice(Message.ChangesSlice slice) {
+  void onSlice(Message.ChangesSlice slice, long nowMicros) {
     if (state != State.FETCHING || !owed.remove(slice.request())) {
       return;
     }
@@ -87,7 +111,8 @@ final class LeapFetch {
     byte[] bytes = slice.bytes().array();
     if (bytes.length == Math.min(SLICE_BYTES, changes.length - offset)) {
       System.arraycopy(bytes, 0, changes, offset, bytes.length);
-      askForMore();
+      deadlineMicros = Math.min(deadlineMicros + microsPerSlice, nowMicros + ANSWER_MICROS);
+      askForMore(nowMicros);
     } else {
       state = State.REFUSED;
     }
@@ -99,7 +124,8 @@ final class LeapFetch {
     return new Leap(route().anchor(), route().passed(), ClaimedChanges.decode(changes));
   }
 
-  private void askForMore() {
+  private void askForMore(long nowMicros) {
+    tookMicros = nowMicros - askedMicros;
     for (;
         askedBytes < changes.length && owed.size() < SLICES_ASKED_MAX;
         askedBytes += SLICE_BYTES) {

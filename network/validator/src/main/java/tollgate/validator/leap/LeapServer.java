@@ -18,6 +18,7 @@ import tollgate.state.store.RecentChanges;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.peers.Message;
+import tollgate.validator.peers.Peers;
 
 /** Serves leaps. It pins nothing, and reads and hashes no page of the state. */
 public final class LeapServer {
@@ -76,7 +77,7 @@ public final class LeapServer {
     landings.headMap(checkpoints.firstKey()).clear();
   }
 
-  /** What makes the reply, on the bulk worker. */
+  /** What makes the reply, on a worker. */
   public Supplier<Optional<Message>> replyTo(Message.RouteRequest request, boolean isGuest) {
     long after = request.afterHeight();
     RecentChanges recent = changes.get().orElse(null);
@@ -99,7 +100,17 @@ public final class LeapServer {
                     .orElse(Bytes.EMPTY)));
   }
 
-  /** The same. */
+  /** Answers a peer, at once if the changes are still kept from its route. */
+  public void serve(Peers peers, int peer, Message.ChangesRequest request) {
+    Supplier<Optional<byte[]>> kept = () -> toPeers.kept(request.afterHeight(), request.toHeight());
+    if (kept.get().isPresent()) {
+      peers.serveMerged(peer, () -> Optional.of(sliceOf(kept.get(), request)));
+    } else {
+      peers.serveMerge(peer, replyTo(request, /* isGuest= */ false));
+    }
+  }
+
+  /** What makes the reply, on a worker. */
   public Supplier<Optional<Message>> replyTo(Message.ChangesRequest request, boolean isGuest) {
     // What is not certified may be a drift, and would be taken for a lie.
     Optional<RecentChanges> recent =
@@ -107,21 +118,20 @@ public final class LeapServer {
     ServedChanges served = isGuest ? toGuests : toPeers;
     return () ->
         Optional.of(
-            new Message.ChangesSlice(
-                request,
-                recent
-                    .flatMap(it -> served.between(request.afterHeight(), request.toHeight(), it))
-                    .map(all -> sliceOf(all, request.offset()))
-                    .orElse(Bytes.EMPTY)));
+            sliceOf(
+                recent.flatMap(it -> served.between(request.afterHeight(), request.toHeight(), it)),
+                request));
   }
 
   private void dropUnreachable(RecentChanges recent) {
     landings.headMap(recent.oldestInMemory()).values().removeIf(it -> !it.isLogged);
   }
 
-  private static Bytes sliceOf(byte[] all, int offset) {
-    int from = Math.min(offset, all.length);
-    return Bytes.wrap(Arrays.copyOfRange(all, from, Math.min(all.length, from + SLICE_BYTES)));
+  private static Message sliceOf(Optional<byte[]> merged, Message.ChangesRequest request) {
+    byte[] all = merged.orElse(new byte[0]);
+    int from = Math.min(request.offset(), all.length);
+    int to = Math.min(all.length, from + SLICE_BYTES);
+    return new Message.ChangesSlice(request, Bytes.wrap(Arrays.copyOfRange(all, from, to)));
   }
 
   /** The newest within the wanted size, or else the first. */

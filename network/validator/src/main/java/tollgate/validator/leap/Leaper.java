@@ -3,6 +3,9 @@ package tollgate.validator.leap;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
@@ -11,10 +14,11 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.validator.execution.Leap;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.metrics.Stage;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
-/** Decides when to leap, within one epoch. On a long way it fetches one while it makes the last. */
+/** Decides when to leap, within one epoch. On a long way it fetches ahead of what it makes. */
 public final class Leaper {
   private static final System.Logger LOG = System.getLogger(Leaper.class.getName());
 
@@ -23,6 +27,12 @@ public final class Leaper {
 
   /** A snapshot would leave about this gap, so one who leaps within it wants none. */
   private static final long SNAPSHOT_GAP_HEIGHTS = 200;
+
+  /** Each from a server of its own, and beginning where the last lands. */
+  private static final int FETCHES_MAX = 2;
+
+  /** A server is quick if it brings changes so many times faster than the network made them. */
+  private static final int QUICK_TIMES = 2;
 
   private static final long LOG_GAP_MICROS = 10_000_000;
 
@@ -54,10 +64,11 @@ public final class Leaper {
   private final Metrics metrics;
   private final Patient patient;
   private final Servers servers;
-  private @Nullable LeapFetch fetch;
+  private final Deque<LeapFetch> fetches = new ArrayDeque<>();
   private @Nullable LeapFetch making;
   private long nextLogMicros = Long.MIN_VALUE;
   private long gainedMicros;
+  private long movedMicros;
   private long gapToBeat = Long.MAX_VALUE;
 
   public Leaper(Loop loop, Peers peers, Progress progress, Metrics metrics, Patient patient) {
@@ -80,8 +91,14 @@ public final class Leaper {
   }
 
   public void tick() {
-    if (fetch != null && (fetch.isLost(loop.nowMicros()) || !patient.mayLeap())) {
-      onFetchFailed();
+    for (LeapFetch fetch : List.copyOf(fetches)) {
+      if (fetch.isLate(loop.nowMicros()) && fetches.contains(fetch)) {
+        servers.onLate();
+        giveUp(fetch);
+      }
+    }
+    if (!fetches.isEmpty() && !patient.mayLeap()) {
+      giveUp(fetches.getFirst());
     }
     if (!progress.isTrailing()) {
       servers.onKeepingUp();
@@ -89,68 +106,94 @@ public final class Leaper {
     if (!isWanted(patient.executedHeight())) {
       servers.forgetFailures();
       gainedMicros = loop.nowMicros();
+      movedMicros = gainedMicros;
       gapToBeat = Long.MAX_VALUE;
     }
     advance();
   }
 
   public void onRoute(int peer, Message.RouteReply reply) {
-    if (fetch != null && fetch.server == peer) {
+    LeapFetch fetch = fetchFrom(peer);
+    if (fetch != null) {
       try {
         fetch.onRoute(reply, loop.nowMicros());
       } catch (MalformedException lie) {
         onLie(peer, lie.getMessage());
-        onFetchFailed();
+        giveUp(fetch);
       }
       advance();
     }
   }
 
   public void onSlice(int peer, Message.ChangesSlice slice) {
-    if (fetch != null && fetch.server == peer) {
-      fetch.onSlice(slice);
+    LeapFetch fetch = fetchFrom(peer);
+    if (fetch != null) {
+      fetch.onSlice(slice, loop.nowMicros());
       advance();
     }
   }
 
+  private @Nullable LeapFetch fetchFrom(int peer) {
+    return fetches.stream().filter(it -> it.server == peer).findFirst().orElse(null);
+  }
+
   private boolean isWanted(long height) {
     return patient.mayLeap()
-        && (progress.isOverdue(height) || (making == null && patient.isFarBehind()));
+        && (progress.isOverdue(height) || (!isBusy() && patient.isFarBehind()));
+  }
+
+  private boolean isBusy() {
+    return making != null || !fetches.isEmpty();
   }
 
   private void advance() {
-    if (fetch != null && fetch.state() == LeapFetch.State.REFUSED) {
-      onFetchFailed();
-    }
-    if (fetch != null && fetch.state() == LeapFetch.State.WHOLE && making == null) {
-      making = fetch;
-      fetch = null;
+    fetches.stream().filter(LeapFetch::isLost).findFirst().ifPresent(this::giveUp);
+    if (making == null
+        && !fetches.isEmpty()
+        && fetches.getFirst().state() == LeapFetch.State.WHOLE) {
+      making = fetches.removeFirst();
       check(making);
     }
-    long height = making == null ? patient.executedHeight() : making.route().toHeight();
-    if (fetch == null && isWanted(height)) {
-      servers.next().ifPresent(server -> ask(server, height));
-    }
-    boolean isBusy = fetch != null || making != null;
-    if (!isBusy) {
+    askIfWanted();
+    // If the quorum may be waiting for us, only leaps that land are a reason not to run cuts.
+    boolean isHeldUp =
+        progress.isStalled() && loop.nowMicros() - movedMicros > LeapFetch.ANSWER_MICROS;
+    if (!isBusy() || (isHeldUp && making == null)) {
       patient.goOn();
     }
     patient.setResting(
         patient.mayLeap()
             && !servers.haveFailed()
-            && (isBusy || progress.shouldRest(patient.executedHeight())));
+            && !isHeldUp
+            && (isBusy() || progress.shouldRest(patient.executedHeight())));
+  }
+
+  private void askIfWanted() {
+    LeapFetch last = fetches.isEmpty() ? making : fetches.getLast();
+    if (fetches.size() >= (servers.seemSlow() ? 1 : FETCHES_MAX)
+        || (last != null && !last.hasRoute())) {
+      return;
+    }
+    long height = last == null ? patient.executedHeight() : last.route().toHeight();
+    if (isWanted(height)) {
+      servers.next(peer -> fetchFrom(peer) != null).ifPresent(server -> ask(server, height));
+    }
   }
 
   private void ask(int server, long afterHeight) {
     progress.onAsked();
     var request = new Message.RouteRequest(afterHeight, patient.changesBytesMax());
-    fetch = new LeapFetch(peers, server, request, loop.nowMicros());
+    fetches.add(new LeapFetch(peers, server, request, servers.microsPerSlice(), loop.nowMicros()));
   }
 
-  private void onFetchFailed() {
-    fetch = null;
+  /** Those after it go too, since nothing leads to where they begin. */
+  private void giveUp(LeapFetch fetch) {
+    while (fetches.contains(fetch)) {
+      fetches.removeLast();
+    }
+    metrics.count(Count.LEAPS_LOST);
     servers.onFailure();
-    if (making == null) {
+    if (!isBusy()) {
       patient.goOn();
     }
   }
@@ -192,8 +235,8 @@ public final class Leaper {
         servers.pause();
       }
     }
-    if (fetch != null && fetch.afterHeight > patient.executedHeight()) {
-      fetch = null;
+    if (!fetches.isEmpty() && fetches.getFirst().afterHeight > patient.executedHeight()) {
+      fetches.clear();
     }
     if (result != Leap.Result.LANDED || !progress.isOverdue(patient.executedHeight())) {
       patient.goOn();
@@ -211,8 +254,10 @@ public final class Leaper {
     metrics.count(Count.LEAP_BYTES, whole.route().changesBytes());
     progress.onLanded();
     servers.forgetFailures();
-    if (!progress.isOverdue(height)) {
-      servers.onReachedPresent(whole.server);
+    metrics.time(Stage.LEAP_FETCH, whole.tookMicros());
+    movedMicros = loop.nowMicros();
+    if (whole.route().spanMicros() >= QUICK_TIMES * whole.tookMicros()) {
+      servers.onQuick(whole.server);
     }
     long gap = progress.networkHeight() - height;
     if (gap < Math.max(gapToBeat, SNAPSHOT_GAP_HEIGHTS)) {

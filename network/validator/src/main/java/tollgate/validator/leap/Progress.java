@@ -80,6 +80,11 @@ public final class Progress {
     return isTrailing && !isOnTrial && height < networkHeight();
   }
 
+  /** Whether certificates have stopped coming, so that the next may need our result. */
+  boolean isStalled() {
+    return heightKnownFor(OVERDUE_MICROS) == networkHeight();
+  }
+
   boolean hasLeaptLately() {
     return loop.nowMicros() - WARMING_MICROS < landedMicros;
   }

@@ -32,6 +32,11 @@ record Route(Anchor anchor, CertifiedCheckpoint way, int changesBytes) {
     return anchor.height();
   }
 
+  /** How much of the network's time it passes over. */
+  long spanMicros() {
+    return 1000 * (passed().getLast().timeMs() - way.checkpoint().timeMs());
+  }
+
   CertifiedCheckpoint landing() {
     List<Checkpoint> chain = way.chain();
     return new CertifiedCheckpoint(chain.subList(passed().size() - 1, chain.size()), way.votes());

@@ -26,24 +26,28 @@ final class ServedChanges {
   }
 
   Optional<byte[]> between(long afterHeight, long toHeight, RecentChanges recent) {
+    return kept(afterHeight, toHeight)
+        .or(
+            () ->
+                recent
+                    .merged(afterHeight, toHeight)
+                    .map(bytes -> keep(new Heights(afterHeight, toHeight), bytes)));
+  }
+
+  synchronized Optional<byte[]> kept(long afterHeight, long toHeight) {
     Heights heights = new Heights(afterHeight, toHeight);
-    Optional<byte[]> found = take(heights).or(() -> recent.merged(afterHeight, toHeight));
-    found.ifPresent(bytes -> keep(heights, bytes));
-    return found;
+    return Optional.ofNullable(kept.remove(heights)).map(it -> keep(heights, it.bytes));
   }
 
   synchronized void dropIdle() {
     kept.values().removeIf(it -> loop.nowMicros() - it.usedMicros > IDLE_MICROS_MAX);
   }
 
-  private synchronized Optional<byte[]> take(Heights heights) {
-    return Optional.ofNullable(kept.remove(heights)).map(Kept::bytes);
-  }
-
-  private synchronized void keep(Heights heights, byte[] bytes) {
+  private synchronized byte[] keep(Heights heights, byte[] bytes) {
     kept.put(heights, new Kept(bytes, loop.nowMicros()));
     while (kept.values().stream().mapToLong(it -> it.bytes.length).sum() > BYTES_MAX) {
       kept.pollFirstEntry();
     }
+    return bytes;
   }
 }

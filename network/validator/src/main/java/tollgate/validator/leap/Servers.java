@@ -1,24 +1,36 @@
 package tollgate.validator.leap;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import tollgate.host.Loop;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Whom to ask for a leap. One peer is asked for as long as its leaps reach the present. Otherwise
- * all take turns, which spreads a long way over many, and gives liars only their share.
+ * Whom to ask for a leap, and how long to wait. A peer is asked again for as long as its leaps are
+ * quick. Otherwise those of our own region take turns, which gives liars only their share. A far
+ * one takes many long round trips to bring a leap, so it is asked only when near ones have failed.
  */
 final class Servers {
   /** After so many failures in a row, it is likely that no one can serve us. */
   private static final int TRIES_MAX = 8;
 
-  /** Only so many near ones go first, since a whole region may be coming back together. */
+  /**
+   * Only so many near ones are tried in a row, since a whole region may be coming back together.
+   */
   private static final int NEAR_TURNS = 2;
+
+  /**
+   * A server must bring 8 MB a second, or as little as 2 once others have been too slow for that.
+   */
+  private static final long MICROS_PER_SLICE_MIN = 55_000;
+
+  private static final long MICROS_PER_SLICE_MAX = 220_000;
 
   private static final long PAUSE_MICROS_MIN = 500_000;
 
@@ -31,7 +43,8 @@ final class Servers {
   private final Peers peers;
   private final BitSet hadTurn = new BitSet();
   private final Map<Integer, Long> liedMicros = new HashMap<>();
-  private Optional<Integer> proven = Optional.empty();
+  private final BitSet quick = new BitSet();
+  private long microsPerSlice = MICROS_PER_SLICE_MIN;
   private int failures;
   private long pauseMicros = PAUSE_MICROS_MIN;
   private long pausedUntilMicros = Long.MIN_VALUE;
@@ -46,32 +59,55 @@ final class Servers {
     return pauseMicros > PAUSE_MICROS_MIN || usable().isEmpty();
   }
 
-  Optional<Integer> next() {
+  long microsPerSlice() {
+    return microsPerSlice;
+  }
+
+  /** Whether fetches have been late, which may be our own link's fault. */
+  boolean seemSlow() {
+    return microsPerSlice > MICROS_PER_SLICE_MIN;
+  }
+
+  Optional<Integer> next(IntPredicate isBusy) {
     if (loop.nowMicros() < pausedUntilMicros) {
       return Optional.empty();
     }
-    List<Integer> usable = usable();
-    if (usable.stream().allMatch(hadTurn::get)) {
-      hadTurn.clear();
-    }
-    List<Integer> inTurn = hadTurn.cardinality() < NEAR_TURNS ? usable : usable.reversed();
+    List<Integer> free = usable().stream().filter(peer -> !isBusy.test(peer)).toList();
+    boolean wantsNear = failures < NEAR_TURNS;
     Optional<Integer> next =
-        proven
-            .filter(usable::contains)
-            .or(() -> inTurn.stream().filter(peer -> !hadTurn.get(peer)).findFirst());
-    proven = Optional.empty();
+        free.stream()
+            .filter(quick::get)
+            .min(Comparator.comparing(peer -> !peers.isNear(peer)))
+            .or(
+                () ->
+                    nextInTurn(free.stream().filter(it -> wantsNear && peers.isNear(it)).toList()))
+            .or(() -> nextInTurn(free.reversed()));
+    next.ifPresent(quick::clear);
+    return next;
+  }
+
+  private Optional<Integer> nextInTurn(List<Integer> some) {
+    if (some.stream().allMatch(hadTurn::get)) {
+      some.forEach(hadTurn::clear);
+    }
+    Optional<Integer> next = some.stream().filter(peer -> !hadTurn.get(peer)).findFirst();
     next.ifPresent(hadTurn::set);
     return next;
   }
 
-  void onReachedPresent(int server) {
-    proven = Optional.of(server);
+  void onQuick(int server) {
+    quick.set(server);
+  }
+
+  void onLate() {
+    microsPerSlice = Math.min(MICROS_PER_SLICE_MAX, 2 * microsPerSlice);
   }
 
   /** The next time it is behind, it begins with the nearest again. */
   void onKeepingUp() {
-    proven = Optional.empty();
+    quick.clear();
     hadTurn.clear();
+    microsPerSlice = MICROS_PER_SLICE_MIN;
   }
 
   void forgetFailures() {
@@ -81,6 +117,7 @@ final class Servers {
   }
 
   void onLie(int server) {
+    quick.clear(server);
     liedMicros.put(server, loop.nowMicros());
   }
 

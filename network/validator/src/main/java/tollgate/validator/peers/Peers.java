@@ -1,24 +1,21 @@
 package tollgate.validator.peers;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Member;
 import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
-import tollgate.validator.pace.TokenBucket;
+import tollgate.validator.peers.Uploads.Upload;
 
 /**
  * The other validators, or a follower's sources: whom to ask first, and how fast to serve old data.
@@ -27,26 +24,15 @@ public final class Peers {
   /** Slow enough that receipts do not notice, on one core. */
   static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
 
-  /**
-   * The time that a member spends on replies, while cuts leave it none to spare. That is by the
-   * clock, so the fuller its cores are, the less it serves, but never nothing.
-   */
-  static final int BUSY_MICROS_PER_SECOND = 150_000;
-
-  /** Enough for the longest leap. */
-  private static final int BUSY_BURST_MICROS = 500_000;
+  /** Changes are only copied, which takes a tenth of a core at this rate. */
+  private static final int CHANGES_BYTES_PER_SECOND = 64 << 20;
 
   /** No vote waits on a follower, and it stands in for several servers. */
   private static final int FOLLOWERS_UPLOAD_FACTOR = 4;
 
   public static final int UPLOADS_PER_PEER_MAX = 32;
 
-  /** What a reply costs beyond its bytes, so that tiny requests are not free. */
-  private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
-
   private static final int GUESTS_UPLOADS_MAX = 256;
-
-  private record Upload<T>(Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {}
 
   private final Host host;
   private final Committee committee;
@@ -54,13 +40,9 @@ public final class Peers {
   private final Census census;
   private final boolean isMember;
   private final List<Integer> nearestFirst;
-  private final TokenBucket total;
-  private final TokenBucket time;
-
-  /** What each peer waits for, the one being read included. The first peer has the turn. */
-  private final SequencedMap<Integer, Queue<Upload<?>>> uploads = new LinkedHashMap<>();
-
-  private boolean mayHurry = true;
+  private final Uploads past;
+  private final Uploads merges;
+  private final Uploads merged;
 
   public Peers(Host host, Committee committee, int self) {
     this(host, committee, self, true, nearestTo(self, committee, host));
@@ -74,10 +56,10 @@ public final class Peers {
     this.host = host;
     this.committee = committee;
     this.self = self;
-    long now = host.loop().nowMicros();
     int rate = (isMember ? 1 : FOLLOWERS_UPLOAD_FACTOR) * UPLOAD_BYTES_PER_SECOND;
-    this.total = new TokenBucket(rate, rate / 32.0, now);
-    this.time = new TokenBucket(BUSY_MICROS_PER_SECOND, BUSY_BURST_MICROS, now);
+    this.past = new Uploads(host.loop(), Loop.Worker.BULK, rate);
+    this.merges = new Uploads(host.loop(), Loop.Worker.SERVE, rate);
+    this.merged = new Uploads(host.loop(), null, CHANGES_BYTES_PER_SECOND);
   }
 
   /**
@@ -104,7 +86,7 @@ public final class Peers {
 
   /** Says whether cuts leave time to spare. */
   public void setMayHurry(boolean now) {
-    mayHurry = now || !isMember;
+    List.of(past, merges, merged).forEach(it -> it.setMayHurry(now || !isMember));
   }
 
   /** What the log calls a peer. */
@@ -127,6 +109,12 @@ public final class Peers {
   /** The peers whose links seem up, a few of our own region first. */
   public List<Integer> linked() {
     return nearestFirst.stream().filter(host.network()::isLinked).toList();
+  }
+
+  /** Whether a peer is in our own region. A follower takes all of its sources to be. */
+  public boolean isNear(int peer) {
+    List<Member> members = committee.members();
+    return !isMember || members.get(peer).region().equals(members.get(self).region());
   }
 
   /** The others, and those who have gone silent, rising. */
@@ -154,23 +142,36 @@ public final class Peers {
 
   /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
-    serve(peer, UPLOADS_PER_PEER_MAX, reply);
+    serve(past, peer, UPLOADS_PER_PEER_MAX, reply);
   }
 
-  private void serve(int peer, int queuedMax, Supplier<Optional<Message>> reply) {
+  private void serve(Uploads line, int peer, int queuedMax, Supplier<Optional<Message>> reply) {
     Consumer<byte[]> send = frame -> host.network().send(peer, frame);
-    queue(peer, queuedMax, framed(reply, frame -> frame.ifPresent(send)));
+    line.add(peer, queuedMax, framed(reply, frame -> frame.ifPresent(send)));
   }
 
   /** The same, in places that no other request can take: a fetch drops a server that is silent. */
   public void servePiece(int peer, Supplier<Optional<Message>> reply) {
-    serve(peer, 2 * UPLOADS_PER_PEER_MAX, reply);
+    serve(past, peer, 2 * UPLOADS_PER_PEER_MAX, reply);
+  }
+
+  /**
+   * The same for a leap's changes, on a worker and a budget of their own. A quorum may be waiting
+   * for the one who asks, so they wait for no old receipt and no sync.
+   */
+  public void serveMerge(int peer, Supplier<Optional<Message>> reply) {
+    serve(merges, peer, UPLOADS_PER_PEER_MAX, reply);
+  }
+
+  /** The same on the loop, for changes that are merged already, and wait for no other merge. */
+  public void serveMerged(int peer, Supplier<Optional<Message>> reply) {
+    serve(merged, peer, UPLOADS_PER_PEER_MAX, reply);
   }
 
   /** The same for anyone who is no peer. {@code done} hears of no frame if too many wait. */
   public void serveGuest(
       Guest guest, Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
-    if (!queue(turnOf(guest), GUESTS_UPLOADS_MAX, framed(reply, done))) {
+    if (!past.add(turnOf(guest), GUESTS_UPLOADS_MAX, framed(reply, done))) {
       done.accept(Optional.empty());
     }
   }
@@ -178,7 +179,7 @@ public final class Peers {
   /** The same for what is not a message. Returns false, and does nothing, if too many wait. */
   public <T> boolean serveGuest(
       Guest guest, Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {
-    return queue(turnOf(guest), GUESTS_UPLOADS_MAX, new Upload<>(read, bytes, done));
+    return past.add(turnOf(guest), GUESTS_UPLOADS_MAX, new Upload<>(read, bytes, done));
   }
 
   /** All of a kind share one turn, so they cannot crowd out a returning validator. */
@@ -192,47 +193,5 @@ public final class Peers {
         () -> reply.get().map(Message::toFrame).filter(it -> it.length <= Network.FRAME_BYTES_MAX),
         frame -> frame.map(bytes -> bytes.length).orElse(0),
         done);
-  }
-
-  private boolean queue(int asker, int queuedMax, Upload<?> upload) {
-    boolean wasIdle = uploads.isEmpty();
-    var queue = uploads.computeIfAbsent(asker, _ -> new ArrayDeque<>());
-    boolean hasRoom = queue.size() < queuedMax;
-    if (hasRoom) {
-      queue.add(upload);
-    }
-    if (wasIdle) {
-      serveNext(upload);
-    }
-    return hasRoom;
-  }
-
-  private <T> void serveNext(Upload<T> next) {
-    Loop loop = host.loop();
-    Supplier<Runnable> job =
-        () -> {
-          long begunMicros = loop.nowMicros();
-          T read = next.read().get();
-          long tookMicros = TokenBucket.workIn(loop.nowMicros() - begunMicros);
-          return () -> finish(next, read, tookMicros);
-        };
-    long now = loop.nowMicros();
-    loop.after(
-        Math.max(total.waitMicros(0, now), time.waitMicros(0, now)),
-        () -> loop.work(Loop.Worker.BULK, job, Runnable::run));
-  }
-
-  private <T> void finish(Upload<T> upload, T read, long tookMicros) {
-    time.spend(mayHurry ? 0 : tookMicros, host.loop().nowMicros());
-    total.spend(REPLY_OVERHEAD_BYTES + upload.bytes().applyAsInt(read), host.loop().nowMicros());
-    upload.done().accept(read);
-    var served = uploads.pollFirstEntry();
-    served.getValue().remove();
-    if (!served.getValue().isEmpty()) {
-      uploads.putLast(served.getKey(), served.getValue());
-    }
-    if (!uploads.isEmpty()) {
-      serveNext(uploads.firstEntry().getValue().element());
-    }
   }
 }
