@@ -22,7 +22,7 @@ import tollgate.protocol.Supply;
 
 /** What a peer may send as the way from height 1. */
 class RouteTest {
-  private static final Committee COMMITTEE =
+  static final Committee COMMITTEE =
       FakeSignatures.committee(new Domain(Hash.ofText("test"), 0), 4, List.of("here"));
 
   private final List<Checkpoint> chain = new ArrayList<>();
@@ -77,7 +77,7 @@ class RouteTest {
         .isInstanceOf(MalformedException.class);
   }
 
-  private void extend(int... rules) {
+  void extend(int... rules) {
     IntStream.of(rules).forEach(it -> add(it, anchorAt(chain.size() + 1).cut().hash()));
   }
 
@@ -97,7 +97,7 @@ class RouteTest {
     return new Anchor(new Cut(content), first.sequences());
   }
 
-  private Route route(int toHeight, int signers) {
+  Route route(int toHeight, int signers) {
     Checkpoint last = chain.getLast();
     Hash statement = last.ballot().statement(COMMITTEE.domain());
     var each =

@@ -5,8 +5,10 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
+import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.machine.edition.Edition;
 import tollgate.sim.faults.Lie;
@@ -184,6 +187,56 @@ final class LeapsTest {
     }
 
     assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
+  void aLeapWaitsForNoServersDisk() {
+    rig.member(3).setSpeed(SLOW);
+    for (int server = 0; server < 3; server++) {
+      FakeLoop loop = rig.member(server).loop();
+      loop.setJobMicros(_ -> 15 * SECOND);
+      loop.work(Worker.BULK, () -> {}, () -> {});
+      loop.setJobMicros(_ -> 100);
+    }
+    rig.payFor(12);
+
+    assertThat(rig.count(3, Count.LEAPS)).isPositive();
+    assertThat(lagOf(3)).isLessThan(NEAR_HEIGHTS);
+  }
+
+  @Test
+  void oneThatLandsLateStillAsksOnlyItsOwnRegion() {
+    rig = Rig.worldwide(1, 16, Settings.STANDARD);
+    List<String> regions = rig.committee.members().stream().map(it -> it.region()).toList();
+    Set<String> asked = new HashSet<>();
+    rig.member(15)
+        .corrupt(
+            (to, frame) -> {
+              if (frame[0] == Message.RouteRequest.KIND) {
+                asked.add(regions.get(to));
+              }
+              return List.of(frame);
+            });
+    rig.member(15).loop().setJobMicros(by -> by == Worker.EXECUTE ? 2 * SECOND : 100);
+    rig.payFor(20);
+
+    assertThat(rig.count(15, Count.LEAPS)).isGreaterThan(3);
+    assertThat(asked).containsExactly(regions.get(15));
+  }
+
+  @Test
+  void silentServersDoNotKeepANeededValidatorFromRunning() {
+    rig = Rig.worldwide(1, 10, Settings.STANDARD);
+    rig.members().limit(9).forEach(server -> rig.lie(server, telling(Falsehood.NO_CHANGES)));
+    rig.member(9).setSpeed(SLOW);
+    while (rig.at(9).isReady()) {
+      rig.payFor(1);
+    }
+    rig.member(9).setSpeed(Speed.INSTANT);
+    long height = rig.at(0).status().executedHeight();
+    List.of(6, 7, 8).forEach(rig::kill);
+
+    assertThat(rig.world.runUntil(() -> rig.at(0).status().height() > height, 5 * SECOND)).isTrue();
   }
 
   enum Falsehood {
