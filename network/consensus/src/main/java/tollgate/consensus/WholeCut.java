@@ -7,6 +7,7 @@ import java.util.function.LongFunction;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
 
 /**
  * A cut with the very blocks that it names, as followers are sent it. It is as trustworthy as the
@@ -44,6 +45,14 @@ public record WholeCut(Cut cut, List<Block> blocks) {
       bytes += next.get().length;
     }
     return batch;
+  }
+
+  /**
+   * A member must know this of a final cut that it keeps, or peers would blame it for the blocks.
+   */
+  public boolean isSignedIn(Committee committee) {
+    var claims = blocks.stream().map(block -> block.claim(committee.domain())).toList();
+    return committee.scheme().verify(claims).cardinality() == claims.size();
   }
 
   public byte[] toBytes() {

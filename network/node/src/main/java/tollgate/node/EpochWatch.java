@@ -111,9 +111,9 @@ final class EpochWatch {
     tidings = unverified;
   }
 
-  /** A follower that has run its epoch to the end takes the next, whose cuts it may yet be fed. */
+  /** One that has run its epoch to the end takes the next, whose cuts it may yet be fed. */
   private Lineage nextEpoch() {
-    return validator.isFollower() && hasRunLastCut()
+    return (validator.isFollower() && hasRunLastCut()) || validator.needsNextEpoch()
         ? new Lineage(files.network(), validator.committee())
             .following(List.of(succession.handover().orElseThrow()))
         : newest;

@@ -297,8 +297,7 @@ final class Epoch implements Feeder.Origin {
             ordering().onLastCuts(cuts);
           }
         };
-    lastCuts =
-        Optional.of(new LastCuts(host, committee.domain().epoch(), placeCount, places, take));
+    lastCuts = Optional.of(new LastCuts(host, committee, placeCount, places, take));
   }
 
   /** A leaver has no use for the last state. */

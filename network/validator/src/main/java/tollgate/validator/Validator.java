@@ -287,6 +287,14 @@ public final class Validator implements Network.Receiver {
     }
   }
 
+  /**
+   * Whether a member should move on to the very next epoch, even if that has ended too. Its ledger
+   * fits no later one, and it can get that epoch's cuts as it got the last of these.
+   */
+  public boolean needsNextEpoch() {
+    return !isFollower() && !isOutOfNewest && !epoch.hasLeft() && epoch.succession.holdsLastState();
+  }
+
   /** Starts the present epoch: the process's first, or the one that it has just moved on to. */
   public void start() {
     opening.run();

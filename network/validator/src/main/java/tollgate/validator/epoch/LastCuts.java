@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.WholeCut;
+import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.protocol.Handover;
 import tollgate.validator.feed.FeedPage;
@@ -17,7 +18,8 @@ import tollgate.validator.feed.FeedRequest;
  * serve that epoch, so it asks as a follower would, and need not trade its ledger for a snapshot.
  *
  * <p>A handover names the last cut by its hash, and each cut names its parent and blocks likewise.
- * Nothing is passed on until that chain is whole, so a liar costs only time.
+ * Nothing is passed on until that chain is whole and its blocks are signed, so a liar costs only
+ * time.
  */
 public final class LastCuts {
   private static final long ASK_MICROS = 300_000;
@@ -26,7 +28,7 @@ public final class LastCuts {
   private static final int PAGES_MAX = 8;
 
   private final Host host;
-  private final long epoch;
+  private final Committee committee;
   private final int placeCount;
   private final Challenge.Places places;
   private final Consumer<List<WholeCut>> onFetched;
@@ -35,12 +37,12 @@ public final class LastCuts {
 
   public LastCuts(
       Host host,
-      long epoch,
+      Committee committee,
       int placeCount,
       Challenge.Places places,
       Consumer<List<WholeCut>> onFetched) {
     this.host = host;
-    this.epoch = epoch;
+    this.committee = committee;
     this.placeCount = placeCount;
     this.places = places;
     this.onFetched = onFetched;
@@ -59,12 +61,14 @@ public final class LastCuts {
   private void ask(int asked, Handover ended, long fromHeight, List<WholeCut> cuts, int pagesLeft) {
     places.ask(
         asked,
-        new FeedRequest(epoch, fromHeight).toFrame(),
+        new FeedRequest(committee.domain().epoch(), fromHeight).toFrame(),
         answer -> {
           List<WholeCut> page = cutsIn(answer);
           cuts.addAll(page);
           if (leadTo(cuts, ended.cutHash())) {
-            onFetched.accept(cuts);
+            if (cuts.stream().allMatch(cut -> cut.isSignedIn(committee))) {
+              onFetched.accept(cuts);
+            }
           } else if (!page.isEmpty() && pagesLeft > 1) {
             ask(asked, ended, fromHeight + page.size(), cuts, pagesLeft - 1);
           }

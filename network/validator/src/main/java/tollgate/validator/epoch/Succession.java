@@ -326,6 +326,11 @@ public final class Succession {
                 || host.loop().nowMicros() - busyMicros >= patienceMicros));
   }
 
+  /** See {@link Incumbent#holdsLastState}. */
+  public boolean holdsLastState() {
+    return incumbent.holdsLastState();
+  }
+
   /** Whether the ledger that is open is the one that a later committee starts from. */
   public boolean keepsLedgerFor(Committee later) {
     return incumbent.holdsLastState()

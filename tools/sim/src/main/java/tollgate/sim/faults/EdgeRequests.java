@@ -16,7 +16,7 @@ import tollgate.validator.rules.Announcement;
 
 /** As {@link EdgeMessages}, for all that validators say beside consensus. */
 final class EdgeRequests {
-  private static final int KINDS = 9;
+  private static final int KINDS = 13;
 
   private final Insider insider;
   private final int self;
@@ -65,6 +65,10 @@ final class EdgeRequests {
         Votes vote = Votes.single(ballot, self, signer.vote(ballot.statement(insider.domain())));
         yield new Message.CertificateReply(vote).toFrame();
       }
+      case 8 -> new Message.RouteRequest(height, small()).toFrame();
+      case 9 -> new Message.RouteReply(height, noise()).toFrame();
+      case 10 -> changesAround(height).toFrame();
+      case 11 -> new Message.ChangesSlice(changesAround(height), noise()).toFrame();
       // An endorsement, as release 0.3.0 sends them.
       case 7 -> new Encoder().u8(0x60).u8(1).nat(1).hash(Hash.ofText("" + height)).toArray();
       default -> {
@@ -74,6 +78,10 @@ final class EdgeRequests {
         yield Announcement.sign(terms, insider.domain(), signer).toFrame();
       }
     };
+  }
+
+  private Message.ChangesRequest changesAround(long height) {
+    return new Message.ChangesRequest(values.around(height), height, small());
   }
 
   private int small() {

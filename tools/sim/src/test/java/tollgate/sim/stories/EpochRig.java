@@ -651,7 +651,7 @@ final class EpochRig {
               .map(Machine::loop)
               .collect(Collectors.toSet());
       keptUntilMicros = world.nowMicros() + 10 * SECOND;
-      int later = handovers.size();
+      int later = validator().needsNextEpoch() ? epoch + 1 : handovers.size();
       epoch = later;
       isRecovering = false;
       validator().moveOn(host(), post(), () -> recordedEpoch = later);

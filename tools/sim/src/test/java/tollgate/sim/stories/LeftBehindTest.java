@@ -6,8 +6,10 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.consensus.WholeCut;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.metrics.Count;
 
@@ -33,6 +35,52 @@ final class LeftBehindTest {
 
     assertThat(rig.at(3).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
     rig.audit();
+  }
+
+  @Test
+  void itKeepsItsLedgerThroughTwoHandovers() {
+    rig.cutOff.set(3);
+    handOverWithoutTheLast(1);
+    handOverWithoutTheLast(2);
+
+    rig.cutOff.clear(3);
+    rig.awaitEpoch(2);
+
+    assertThat(rig.at(3).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    rig.audit();
+  }
+
+  @Test
+  void itTakesNoBlockWithAForgedSignature() {
+    for (int liar = 0; liar < 3; liar++) {
+      rig.at(liar).feedLie = LeftBehindTest::withForgedBlocks;
+    }
+    rig.cutOff.set(3);
+    handOverWithoutTheLast(1);
+
+    rig.cutOff.clear(3);
+    rig.awaitEpoch(1);
+
+    assertThat(rig.at(3).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isPositive();
+  }
+
+  private void handOverWithoutTheLast(int epoch) {
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
+    rig.await(
+        "the others move on",
+        () -> rig.members().stream().filter(it -> it.epoch() == epoch).count() == 3);
+    rig.world.runFor(SECOND);
+  }
+
+  /** A cut's bytes end with the signature of its last block. */
+  private static byte[] withForgedBlocks(byte[] frame) {
+    FeedPage page = FeedPage.fromFrame(frame);
+    List<byte[]> cuts = page.cuts().stream().map(byte[]::clone).toList();
+    cuts.stream()
+        .filter(cut -> !WholeCut.fromBytes(cut).blocks().isEmpty())
+        .forEach(cut -> cut[cut.length - 1] ^= 1);
+    return new FeedPage(page.fromHeight(), cuts, page.proof(), page.handover(), Optional.empty(), 0)
+        .toFrame();
   }
 
   private static byte[] withoutItsSecondCut(byte[] frame) {
