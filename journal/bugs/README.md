@@ -9,8 +9,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | Bug | Ids | Test |
 |---|---|---|
 | [When a third fail at full load, one slow survivor can stop receipts for 20 s](needed-survivor-is-silent.md) | none | none |
-| [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | none |
-| [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | none |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
@@ -357,6 +355,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A late timer renewed its service, but could not set itself again](late-renewal-cannot-set-its-next-timer.md) | `late-renewal-cannot-set-its-next-timer` | [`ServiceEndTest.aLateTimerThatRenewsItsServiceSetsItselfAgain`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A private method's `else return` waived a price](helper-return-waives-price.md) | `helper-return-waives-price` | [`ShortfallsTest.norByAReturnToACallerThatSells`](../../calculus/prover/src/test/java/tollgate/prover/ShortfallsTest.java) |
+| [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | [`LeftBehindTest.itKeepsItsLedgerThroughTwoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
+| [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | [`LeapFetchTest`](../../network/validator/src/test/java/tollgate/validator/leap/LeapFetchTest.java), [`LeapsTest.silentServersDoNotKeepANeededValidatorFromRunning`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [A split of a negative amount passed for one that fits](negative-split-fits.md) | `negative-split-fits` | [`ShortfallsTest.aShortfallNeverPassesForAPayment`](../../calculus/prover/src/test/java/tollgate/prover/ShortfallsTest.java) |
 | [A timer's `else return` told its caller nothing](timer-else-still-lost.md) | `timer-else-still-lost` | [`TimerElseTest.norMayItReturnEarlyToACallerThatGoesOn`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |

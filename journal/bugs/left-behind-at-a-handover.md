@@ -11,6 +11,8 @@
 
 **Fix.** Once it knows the handover, `LastCuts` asks the members' APIs for them as a follower would. It passes them to consensus only when their hashes lead to the cut that the handover names. Over eight pages behind, it still takes a snapshot.
 
+A reader then found that no one checked those blocks' signatures, for which peers would blame whoever served them on. `LastCuts` now does, and `itTakesNoBlockWithAForgedSignature` fails without that.
+
 **Without the fix.** The test counts a fetched snapshot.
 
 **A test that changed with it.** `RandomHandoversTest` listed by seed the runs that end in [the wait for `resume`](restart-of-many-needs-resume.md), and ran the others with no operator. Which runs do so depends on timing: before this fix, four of 40 seeds of four validators did not finish, and with it seed 3 drew two restarts and a wipe. Now every run has an operator, who acts only in that bug's stated condition. Any other stall fails. `RestoredDisksTest` still holds that bug as an expected failure.
