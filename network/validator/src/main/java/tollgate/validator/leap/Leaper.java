@@ -14,7 +14,6 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.validator.execution.Leap;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
-import tollgate.validator.metrics.Stage;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
@@ -254,7 +253,7 @@ public final class Leaper {
     metrics.count(Count.LEAP_BYTES, whole.route().changesBytes());
     progress.onLanded();
     servers.forgetFailures();
-    metrics.time(Stage.LEAP_FETCH, whole.tookMicros());
+    metrics.count(Count.LEAP_FETCH_MILLIS, whole.tookMicros() / 1000);
     movedMicros = loop.nowMicros();
     if (whole.route().spanMicros() >= QUICK_TIMES * whole.tookMicros()) {
       servers.onQuick(whole.server);

@@ -31,6 +31,7 @@ public enum Count {
   SNAPSHOT_BYTES_FETCHED("the bytes of their chunks"),
   LEAPS("times that this validator was behind, and applied certified changes in place of cuts"),
   LEAP_BYTES("the bytes of those changes"),
+  LEAP_FETCH_MILLIS("the time that those changes took to come"),
   LEAPS_LOST("requests for such changes that were refused, or not answered in time"),
   BAD_SERVERS("peers dropped for serving bad snapshot chunks, changes or history"),
   LISTED_REQUESTS("requests of listed followers"),

@@ -11,7 +11,6 @@ public enum Stage {
   PAUSE("the part of the mempool stage in which a deployment waits to hear from other doors"),
   BLOCK_CHECK("from a block's arrival until its signatures and proofs are checked"),
   CUT_EXECUTION("merging, running and hashing one cut, without queueing"),
-  LEAP_FETCH("from asking a peer for certified changes until all have come"),
   CUT_AGE("from a cut's time until it is certified, by this machine's clock");
 
   private final String meaning;
