@@ -79,6 +79,7 @@
 
 - [Holding cuts for an archive that is away](holding-cuts.md)
 - [Keeping each cut for as long as its receipts](keeping-cuts.md)
+- [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)

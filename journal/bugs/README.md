@@ -710,6 +710,14 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A left archive that restarted on an empty folder made its successor say ready](unmounted-leaver-denies.md) | `ops4/unmounted-leaver-denies` | [`ChangingCommitteeTest.norDoesOneThatStartsOnAnEmptyFolder`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [One unpublished import hides the flaws that the others show](unpublished-import-hides-the-others.md) | none | [`AuditTest.anUnpublishedImportDoesNotHideAnothersFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`AuditTest.aNamesPresentCodeDoesNotVouchForAnotherPin`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [Restored disks fork with no reboot, if the boot id is hidden](hidden-boot-id-lets-restore-fork.md) | `hidden-boot-id-lets-restore-fork` | [`SharedVoteTraceTest`](../../network/node/src/test/java/tollgate/node/host/SharedVoteTraceTest.java) |
+| [A command that is stopped may pay, and does not say how to go on](stopped-transfer-says-nothing.md) | `stopped-transfer-says-nothing` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
+| [A call behind a balancer misses the service that was just deployed](call-after-deploy-finds-no-service.md) | `call-after-deploy-finds-no-service` | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
+| [SIGUSR1 kills a validator, and its log says nothing](usr1-kills-without-a-word.md) | `usr1-kills-without-a-word` | none |
+| [One bad row of 1,000 is not named](bad-row-is-not-named.md) | `bad-row-is-not-named` | [`TypedArgumentsTest`](../../tools/cli/src/test/java/tollgate/cli/language/TypedArgumentsTest.java) |
+| [A bare IPv6 host is refused with a false reason](bare-ipv6-host-refused.md) | `bare-ipv6-host-refused` | [`AddressComplaintsTest`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java) |
+| [TypeScript refuses bytes from another realm](bytes-of-another-realm-refused.md) | `bytes-of-another-realm-refused` | [`shapes.test.ts`](../../clients/typescript/test/shapes.test.ts) |
+| [A browser calls a proxy's redirect a false answer](browser-calls-a-redirect-a-lie.md) | `browser-calls-a-redirect-a-lie` | [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |

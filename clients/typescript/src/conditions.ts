@@ -1,3 +1,4 @@
+import { isBytes } from "@noble/hashes/utils.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { utf8 } from "@scure/base";
 import { demand } from "./codec.js";
@@ -51,7 +52,7 @@ function isMet(condition: Json, value: Data): boolean {
 
 function weightOf(value: Data): number {
   if (typeof value === "string") return NODE_BYTES + utf8.decode(value).length;
-  if (value instanceof Uint8Array) return NODE_BYTES + value.length;
+  if (isBytes(value)) return NODE_BYTES + value.length;
   if (value === null || typeof value !== "object") return NODE_BYTES;
   if ("uri" in value) return weightOf(value.uri);
   if ("tuple" in value) return weightOf(value.tuple);

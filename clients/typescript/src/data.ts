@@ -1,3 +1,4 @@
+import { isBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { Decoder, demand, Encoder, MalformedError } from "./codec.js";
 import type { Purse } from "./purse.js";
@@ -72,7 +73,7 @@ function canonical(data: Data, depth: number): Canonical {
   if (typeof data === "bigint") return { kind: "int", value: data };
   if (typeof data === "string") return { kind: "text", value: data };
   demand(typeof data === "object", `a ${typeof data} is not an argument. An Int is a bigint: 5n`);
-  if (data instanceof Uint8Array) return { kind: "bytes", value: data };
+  if (isBytes(data)) return { kind: "bytes", value: data };
   if ("length" in data) return { kind: "list", value: data.map(inner) };
   if ("uri" in data) return { kind: "uri", value: data.uri };
   if ("tuple" in data) return { kind: "tuple", value: data.tuple.map(inner) };

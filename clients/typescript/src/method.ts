@@ -1,3 +1,4 @@
+import { isBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { ASSET_SUFFIX, callProgram, IMPORT, stacksOfAssets } from "./call-program.js";
 import { checkHash, Decoder, demand, type Hash } from "./codec.js";
@@ -45,7 +46,7 @@ export class Method {
     for (const [name, id] of Object.entries(this.assets)) {
       const given = call.assets?.[name] ?? call.arguments?.[name + ASSET_SUFFIX];
       demand(
-        id === TOKEN || typeof given === "string" || given instanceof Uint8Array,
+        id === TOKEN || typeof given === "string" || isBytes(given),
         `${name} is not of tokens. To pay in the asset that the service wants, add assets: { ${name}: "${id}" }`,
       );
     }

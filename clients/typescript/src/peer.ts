@@ -158,6 +158,11 @@ export class Peer {
       ...(body && { method: "POST", body: Uint8Array.from(body) }),
     });
     this.isUnreachable = false;
+    // A browser hides a redirect's status and its body.
+    if (response.body === null && response.status !== 200) {
+      const status = response.type === "opaqueredirect" ? "3xx, a redirect" : response.status;
+      throw new ApiError("unreachable", `HTTP status ${status}`);
+    }
     demand(response.body !== null, "the answer has no body");
     const chunks = platform.chunksOf(response.body);
     if (response.status !== 200) throw problemIn(response.status, await collect(chunks, noRoom));

@@ -1,3 +1,4 @@
+import { isBytes } from "@noble/hashes/utils.js";
 import { Account } from "./account.js";
 import { seatsClause } from "./clauses.js";
 import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
@@ -38,8 +39,8 @@ const SORTS = {
   Int: (data) => typeof data === "bigint",
   Bool: (data) => typeof data === "boolean",
   String: (data) => typeof data === "string",
-  ByteArray: (data) => data instanceof Uint8Array,
-  Address: (data) => data instanceof Uint8Array && data.length === HASH_BYTES,
+  ByteArray: (data) => isBytes(data),
+  Address: (data) => isBytes(data) && data.length === HASH_BYTES,
   List: (data) => kindOf(data) === "list",
   Set: (data) => kindOf(data) === "set",
   Map: (data) => kindOf(data) === "map",

@@ -1,4 +1,5 @@
 // A service's types as `tollgate bindings` writes them, and their values in TypeScript.
+import { isBytes } from "@noble/hashes/utils.js";
 import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { checkHash, demand, type Hash, HASH_BYTES, MalformedError, toHex } from "./codec.js";
@@ -88,7 +89,7 @@ const fits = (value: unknown, bits: number): value is bigint =>
   typeof value === "bigint" && BigInt.asIntN(bits, value) === value;
 
 const hasLength = (data: Data, length: number): data is Uint8Array =>
-  data instanceof Uint8Array && data.length === length;
+  isBytes(data) && data.length === length;
 
 const NATURAL = same("a bigint from 0 to 2^63 - 1", (value) => fits(value, 64) && value >= 0n);
 
@@ -106,7 +107,7 @@ const SCALARS: Record<Kind, Scalar> = {
   ),
   Bytes: same(
     "a Uint8Array of no more bytes",
-    (value, bound) => value instanceof Uint8Array && value.length <= bound,
+    (value, bound) => isBytes(value) && value.length <= bound,
   ),
   Wide: {
     wanted: "a bigint of 256 bits",

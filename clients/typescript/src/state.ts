@@ -1,3 +1,4 @@
+import { isBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { demand, type Hash, MalformedError } from "./codec.js";
 import { type Data, DEPTH_MAX } from "./data.js";
@@ -70,7 +71,7 @@ export function readState(json: Json): ContractState {
 export function toJson(data: Data): unknown {
   if (typeof data === "bigint") return { int: String(data) };
   if (data === null || typeof data !== "object" || "uri" in data) return data;
-  if (data instanceof Uint8Array) return { bytes: hex.encode(data) };
+  if (isBytes(data)) return { bytes: hex.encode(data) };
   if ("length" in data) return data.map(toJson);
   if ("tuple" in data) return { tuple: toJson(data.tuple) };
   if ("set" in data) return { set: toJson(data.set) };

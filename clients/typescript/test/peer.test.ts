@@ -28,3 +28,12 @@ test("a URL's password is sent in a header, and is in no message", async (t) => 
     "http://api.invalid/a: fetch failed: certificate has expired",
   );
 });
+
+test("a redirect that a browser hides is no false answer", async (t) => {
+  const hidden = { type: "opaqueredirect", status: 0, body: null };
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(hidden));
+  const peer = new Peer({ api: "http://api.invalid", region: "", voteKey: new Uint8Array() });
+  await assert.rejects(peer.fetch({ path: "/v1/ready" }, new AbortController().signal), {
+    code: "unreachable",
+  });
+});

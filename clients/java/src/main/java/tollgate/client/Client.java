@@ -383,7 +383,12 @@ public final class Client implements AutoCloseable {
    * pinned.
    */
   public CompletableFuture<Published> published(Name name) {
-    return agreed(validator -> validator.published(name), Function.identity())
+    return published(name, 0);
+  }
+
+  /** The same, from no state that is older than a height. */
+  public CompletableFuture<Published> published(Name name, long minHeight) {
+    return agreed(validator -> validator.published(name, minHeight), Function.identity())
         .thenCompose(
             published ->
                 options().onlyFollowers()

@@ -64,7 +64,7 @@ public final class Console {
     return !out.checkError();
   }
 
-  int fail(Failure failure) {
+  public int fail(Failure failure) {
     if (json) {
       out.println(Json.toText(Map.of("error", failure.fields())));
     } else {

@@ -40,7 +40,7 @@ public record Inventory(List<Machine> machines) {
         names -> names.containsAll(List.of("host", "region")),
         "the columns host and region",
         row -> {
-          String host = Addresses.parse(row.get("host") + ":1").getHostString();
+          String host = Addresses.checkHost(row.get("host"));
           if (!hosts.add(host.toLowerCase(Locale.ROOT))) {
             throw new MalformedException(host + " is listed twice");
           }

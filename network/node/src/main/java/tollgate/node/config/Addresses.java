@@ -55,9 +55,16 @@ public final class Addresses {
     return address.getHostString() + ":" + address.getPort();
   }
 
-  /** Returns a host that has no port, and that one can be added to. */
+  /** Returns a host that has no port, so that one can be added: an IPv6 address gets brackets. */
   public static String checkHost(String host) {
-    parse(host + ":1");
-    return host;
+    boolean isBare = !host.startsWith("[") && host.indexOf(':') != host.lastIndexOf(':');
+    String whole = isBare ? "[" + host + "]" : host;
+    try {
+      parse(whole + ":1");
+    } catch (MalformedException _) {
+      throw new MalformedException(
+          "expected a host with no port, but found \"" + host + '"' + BaseUrl.adviceOn(host));
+    }
+    return whole;
   }
 }

@@ -6,6 +6,11 @@ import java.nio.file.Path;
 
 /** One run of one machine's kernel. */
 public record Boot(String id) {
+  /** A hardened service unit can hide it. */
+  interface Source {
+    Boot find() throws IOException;
+  }
+
   public static Boot present() throws IOException {
     return new Boot(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Optional;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -26,16 +27,20 @@ public final class SharedVoteTrace implements VoteTrace {
   /** Its time is that of the machine's start. */
   private Optional<Note> held = Optional.empty();
 
-  private long clockId;
+  private final long clockId;
   private boolean isOurs;
   private boolean hasFailed;
 
   /** {@code network} is the fingerprint of the network file. */
   public SharedVoteTrace(Hash network, PublicKey identity) {
+    this(network, identity, Boot::present);
+  }
+
+  SharedVoteTrace(Hash network, PublicKey identity, Boot.Source boot) {
+    clockId = clockId(boot);
     name = new SharedName("votes", network, identity);
     isOurs = name.exists();
     try {
-      clockId = clockId();
       Decoder in = new Decoder(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
       boolean isOurClock = in.fixed64() == clockId;
       long bootMs = in.fixed64();
@@ -94,11 +99,19 @@ public final class SharedVoteTrace implements VoteTrace {
     return System.nanoTime() / 1_000_000;
   }
 
-  /** Processes share a monotonic clock within one boot, unless a time namespace shifts it. */
-  private static long clockId() throws IOException {
+  /**
+   * Processes share a monotonic clock within one boot, unless a time namespace shifts it. Where the
+   * boot is hidden, this one's is taken to be no other's: a note then loses its age, but not its
+   * vote.
+   */
+  private static long clockId(Boot.Source boot) {
     Path shift = Path.of("/proc/self/timens_offsets");
-    String boot = Boot.present().id();
-    return Hash.ofText(boot + (Files.exists(shift) ? Files.readString(shift) : "")).w1();
+    try {
+      return Hash.ofText(boot.find().id() + (Files.exists(shift) ? Files.readString(shift) : ""))
+          .w1();
+    } catch (IOException _) {
+      return new SecureRandom().nextLong();
+    }
   }
 
   private void giveUp(IOException cause) {

@@ -1,5 +1,6 @@
 package tollgate.node.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,13 @@ class AddressComplaintsTest {
     assertThatThrownBy(() -> Addresses.parseUrl(url))
         .hasMessageContaining("password")
         .hasMessageNotContaining("sesame");
+  }
+
+  @Test
+  void aHostMayBeABareIpv6AddressButHasNoPort() {
+    assertThat(Addresses.checkHost("::1")).isEqualTo("[::1]");
+    assertThat(Addresses.checkHost("[::1]")).isEqualTo("[::1]");
+    assertThatThrownBy(() -> Addresses.checkHost("depot:80")).hasMessageContaining("\"depot:80\"");
   }
 
   @Test

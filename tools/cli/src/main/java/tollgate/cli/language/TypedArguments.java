@@ -30,9 +30,31 @@ public final class TypedArguments {
     Data value =
         type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
     if (!type.admits(value)) {
-      throw Failure.of("bad-argument", "--arg " + name + " does not fit its type, " + type);
+      throw Failure.of(
+          "bad-argument",
+          "--arg " + name + " does not fit its type, " + type + misfit(value, type, ""));
     }
     return value;
+  }
+
+  /** Which part of a value is the first that does not fit, and why, unless that is all of it. */
+  private static String misfit(Data value, Type type, String path) {
+    boolean isList = type.kind() == Kind.LIST && value instanceof Data.ListOf;
+    boolean isTuple = type.kind() == Kind.TUPLE && value instanceof Data.Tuple;
+    String subject = ": " + (path.isEmpty() ? "it" : path);
+    List<Data> parts = value.children();
+    if (isList ? parts.size() > type.bound() : isTuple && parts.size() != type.parts().size()) {
+      return subject + " has " + parts.size() + (isList ? " items" : " columns");
+    }
+    for (int i = 0; (isList || isTuple) && i < parts.size(); i++) {
+      Type part = isList ? type.item() : type.parts().get(i);
+      if (!part.admits(parts.get(i))) {
+        String place = (isList ? "item " : "column ") + (i + 1);
+        return misfit(parts.get(i), part, path.isEmpty() ? place : place + " of " + path);
+      }
+    }
+    boolean isNegative = type.kind() == Kind.NAT && value instanceof Data.Int;
+    return path.isEmpty() ? "" : subject + (isNegative ? " is negative" : " is no " + type);
   }
 
   /** The value need not fit the type. */

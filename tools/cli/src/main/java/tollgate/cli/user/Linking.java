@@ -108,7 +108,7 @@ final class Linking {
     for (BuiltProgram.Label label : built.imports()) {
       String given = publishers.get(label.name());
       if (given != null && target.isGiven()) {
-        TollProbe.published(nameOf(label, null), target.session().client())
+        TollProbe.published(nameOf(label, null), target.session())
             .filter(it -> References.pin(given).map(it.deployment()::equals).orElse(true))
             .ifPresent(it -> found.put(declared.indexOf(label.name()), it));
       }
@@ -175,7 +175,7 @@ final class Linking {
       return Optional.empty();
     }
     Name name = nameOf(spec, file, caller);
-    return TollProbe.published(name, target.session().client())
+    return TollProbe.published(name, target.session())
         .filter(it -> it.running().map(code -> code.program().service()).isPresent())
         .map(it -> names.computeIfAbsent(name, _ -> it));
   }
@@ -187,7 +187,7 @@ final class Linking {
   private Optional<Published> pinned(Import wanted, boolean mayLookUp, Target target)
       throws IOException {
     if (!names.containsKey(wanted.name()) && mayLookUp) {
-      TollProbe.published(wanted.name(), target.session().client())
+      TollProbe.published(wanted.name(), target.session())
           .ifPresent(it -> names.put(wanted.name(), it));
     }
     return Optional.ofNullable(names.get(wanted.name()))

@@ -91,7 +91,7 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
     for (int i = 0; i < pinned.size(); i++) {
       Import wanted = pinned.get(i);
       String name = importer.header().imports().get(i).name();
-      TollProbe.published(wanted.name(), session.client())
+      TollProbe.published(wanted.name(), session)
           .filter(it -> it.deployment().equals(wanted.pin()))
           .ifPresent(it -> live.put(name, it));
     }

@@ -24,7 +24,7 @@ record PinnedImports(Map<Integer, Published> found) {
       int index = i;
       Import wanted = imports.get(i);
       Optional.ofNullable(known.get(wanted.name()))
-          .or(() -> TollProbe.published(wanted.name(), session.client()))
+          .or(() -> TollProbe.published(wanted.name(), session))
           .filter(it -> it.deployment().equals(wanted.pin()))
           .ifPresent(it -> found.put(index, it));
     }

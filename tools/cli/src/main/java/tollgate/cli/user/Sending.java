@@ -55,7 +55,14 @@ final class Sending {
       description = "The form of proof to wait for: full (the default), or short.")
   ReceiptForm form = Options.DEFAULT.form();
 
+  @Option(
+      names = "--min-height",
+      paramLabel = "H",
+      description = "Look up the names that it calls in nothing older.")
+  long minHeight;
+
   Target open() {
+    target.minHeight = minHeight;
     target.form = form;
     return target;
   }
@@ -116,8 +123,18 @@ final class Sending {
 
   /** Fails while the deployment may still run. */
   private Fate settle(Deployment deployment, Path file, Console console) throws IOException {
-    console.progress("sending " + deployment.id());
-    Fate fate = target.session().client().submit(deployment).join().fate();
+    Failure stopped =
+        Failure.of(
+            "no-receipt", "the command was stopped, and " + deployment.id() + " may have run");
+    Thread lastWords = new Thread(() -> console.fail(Unsettled.advise(stopped, deployment, file)));
+    Runtime.getRuntime().addShutdownHook(lastWords);
+    Fate fate;
+    try {
+      console.progress("sending " + deployment.id());
+      fate = target.session().client().submit(deployment).join().fate();
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(lastWords);
+    }
     if (fate instanceof Fate.Unknown(Problem last) && last.code() != ErrorCode.PRUNED) {
       throw Unsettled.advise(Session.failureOf(deployment, fate), deployment, file);
     }

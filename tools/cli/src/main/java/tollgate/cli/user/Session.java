@@ -37,7 +37,15 @@ final class Session implements AutoCloseable {
   private final Options options;
   private final Map<Hash, CompletableFuture<Asset>> assets = new HashMap<>();
 
+  /** No name is looked up in an older state. */
+  private final long namesFrom;
+
   Session(NetworkFile network, Options options) {
+    this(network, options, 0);
+  }
+
+  Session(NetworkFile network, Options options, long namesFrom) {
+    this.namesFrom = namesFrom;
     this.client = Client.open(network, options);
     this.network = network;
     this.options = options;
@@ -57,7 +65,7 @@ final class Session implements AutoCloseable {
    */
   Published published(Name name) {
     try {
-      return client.published(name).join();
+      return client.published(name, namesFrom).join();
     } catch (CompletionException e) {
       Problem problem = ApiException.problemOf(e);
       if (options.only().isEmpty() || !problem.needsArchive()) {
@@ -65,14 +73,18 @@ final class Session implements AutoCloseable {
       }
     }
     try (Client all = Client.open(network, options.withOnly(List.of()))) {
-      return await(all.published(name));
+      return await(all.published(name, namesFrom));
     }
   }
 
   Optional<Published> ifPublished(Name name, long minHeight) {
-    return await(
-        client.agreed(
-            it -> TollProbe.unlessDenied(it.published(name, minHeight)), Function.identity()));
+    return await(lookUp(name, minHeight));
+  }
+
+  CompletableFuture<Optional<Published>> lookUp(Name name, long minHeight) {
+    long height = Math.max(minHeight, namesFrom);
+    return client.agreed(
+        it -> TollProbe.unlessDenied(it.published(name, height)), Function.identity());
   }
 
   /** Whose an asset is, asked once. Its supply changes with each cut, and is not borne out. */

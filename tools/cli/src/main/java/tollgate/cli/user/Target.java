@@ -60,6 +60,8 @@ final class Target implements AutoCloseable {
 
   ReceiptForm form = Options.DEFAULT.form();
 
+  long minHeight;
+
   private @Nullable NetworkFile network;
   private @Nullable Session session;
   private @Nullable Boolean isInReach;
@@ -83,7 +85,7 @@ final class Target implements AutoCloseable {
   /** Opened on first use, so that work that needs no validator starts no thread. */
   Session session() throws IOException {
     if (session == null) {
-      session = new Session(network(), options());
+      session = new Session(network(), options(), minHeight);
     }
     return session;
   }

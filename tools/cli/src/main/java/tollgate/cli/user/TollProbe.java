@@ -5,10 +5,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
-import tollgate.client.Client;
 import tollgate.client.Published;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
@@ -54,8 +52,8 @@ final class TollProbe {
     }
   }
 
-  static Optional<Published> published(Name name, Client client) {
-    return answerTo(client.agreed(it -> unlessDenied(it.published(name)), Function.identity()));
+  static Optional<Published> published(Name name, Session session) {
+    return answerTo(session.lookUp(name, 0));
   }
 
   /** Validators need agree only on the faults, since the rest changes while a contract is busy. */

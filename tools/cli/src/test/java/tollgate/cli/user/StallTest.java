@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,10 +39,31 @@ class StallTest {
       assertThat(stalled.exitCode()).isEqualTo(1);
       assertThat(stalled.errorCode()).isEqualTo("no-receipt");
 
+      assertThat(lastWordsOfAStoppedSubmit(desk)).contains("no-receipt", "payment.json");
+
       desk.type("tollgate devnet heal --dir net", false);
       devnet.up(_ -> {});
       assertThat(desk.type("tollgate submit payment.json", false)).startsWith("executed");
     }
+  }
+
+  private static String lastWordsOfAStoppedSubmit(Desk desk) throws IOException {
+    Process submit =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                "tollgate.cli.Main",
+                "submit",
+                "payment.json",
+                "--dir=net",
+                "--timeout=250",
+                "--json")
+            .directory(desk.folder().toFile())
+            .start();
+    assertThat(submit.errorReader().lines().anyMatch(it -> it.startsWith("sending"))).isTrue();
+    submit.toHandle().destroy();
+    return new String(submit.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
   private static HttpResponse<String> get(URI api, String path)

@@ -546,6 +546,14 @@ class UserCommandsTest {
   }
 
   @Test
+  void aCallLooksItsServiceUpInNothingOlderThanAsked() {
+    String call = "call dev:0 absent method --json --timeout 2";
+
+    assertThat(desk.run(call + " --min-height 1000000000").errorCode())
+        .isNotEqualTo(desk.run(call).errorCode());
+  }
+
+  @Test
   void aCallerIsProvedAgainstTheNamesOnTheLedger() throws IOException {
     deploy(
         """

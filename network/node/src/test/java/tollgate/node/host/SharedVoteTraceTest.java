@@ -1,0 +1,34 @@
+package tollgate.node.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.NoSuchFileException;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.consensus.VoteTrace.Note;
+import tollgate.crypto.Ballot;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+
+class SharedVoteTraceTest {
+  private static final Boot.Source HIDDEN =
+      () -> {
+        throw new NoSuchFileException("boot_id");
+      };
+
+  @Test
+  void aVoteIsKeptWhereTheBootIsHiddenThoughItsAgeIsNot() {
+    PublicKey key = SigningKey.generate().publicKey();
+    Ballot vote = Ballot.checkpoint(7, Hash.ofText("state"));
+    SharedVoteTrace first = new SharedVoteTrace(Hash.ZERO, key, HIDDEN);
+    try {
+      first.write(new Note(1, vote, 3_600_000));
+      Note found = new SharedVoteTrace(Hash.ZERO, key, HIDDEN).read().orElseThrow();
+
+      assertThat(found.vote()).isEqualTo(vote);
+      assertThat(found.passedMs()).isLessThan(3_600_000);
+    } finally {
+      first.erase();
+    }
+  }
+}
