@@ -142,6 +142,7 @@
 - [Logging changes, and writing pages only in rotation](logging-changes.md)
 - [One estimate of load, and retries that go last](one-load.md)
 - [One brake, which tells a long path from a queue](one-brake.md)
+- [Taking a surge, and a stall](taking-a-surge.md)
 - [Waiting at a second validator](second-validator.md)
 - [Services and plain code together](services-and-plain-code.md)
 - [Upgrading a service](services-upgrades.md)

@@ -25,6 +25,9 @@ final class Backlog {
   /** Past this, rounds are long because links or cores are full. */
   private static final long PATH_MICROS_MAX = 3_000_000;
 
+  /** A far lane's path is longer than the mean by up to this much. */
+  private static final long PATH_SPREAD_MICROS = 250_000;
+
   static final long COST_MIN = Load.COST_MIN;
 
   /** Of an even part. */
@@ -35,6 +38,16 @@ final class Backlog {
 
   /** A door that has lately shed all for this long has an overload behind it, and not a burst. */
   private static final long BURST_MICROS_MAX = 6_000_000;
+
+  /** Until it has lately shed all for this long, it has only met a stall. */
+  private static final long STALL_MICROS_MAX = 1_000_000;
+
+  /** What a door has behind it, by how long it has been shedding. */
+  private enum Spell {
+    STALL,
+    BURST,
+    OVERLOAD
+  }
 
   final Load load;
   private final Loop loop;
@@ -71,7 +84,7 @@ final class Backlog {
 
   /** The same behind what this door is still {@code checking}, which will have entered by then. */
   boolean hasRoomFor(int rank, long lateMicros, long checking) {
-    double room = load.room() * waitMicros() / WAIT_MICROS;
+    double room = load.roomWithHeadroom() * waitMicros() / WAIT_MICROS;
     long heard = upTo(rank, inAllLanes);
     double underWay = heard + (heard < room / 2 ? 0 : checking + unheardUpTo(rank, checking));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
@@ -81,7 +94,7 @@ final class Backlog {
   /**
    * Whether those who are within their share leave the network without a queue. Retries wait for
    * that, so they cannot keep an overload alive. They have a part of their own, so they never
-   * starve.
+   * starve. But where only a stall has turned them away, they are as good as new.
    *
    * <p>A network that is full but has no queue is still a fifth slower. That is worth the few
    * seconds in which it serves a burst whole. What an overload has left would fill it until their
@@ -92,12 +105,14 @@ final class Backlog {
    */
   boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
+    if (ourShed.get(loop.nowMicros()) >= 1 && spell() == Spell.STALL) {
+      return hasRoomFor(rank, 0, checking);
+    }
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
-    long micros = unheardMicros + unqueuedMicros();
-    boolean wasBurst = sheddingMicros.get(loop.nowMicros()) < BURST_MICROS_MAX;
+    long micros = unheardMicros * 3 / 4 + unqueuedMicros();
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
-            < load.doneIn(wasBurst ? micros : micros / 2);
+            < load.doneIn(spell() == Spell.OVERLOAD ? micros / 2 : micros);
   }
 
   void onShed(long cost) {
@@ -105,6 +120,14 @@ final class Backlog {
     sheddingMicros.add((long) (shedShare() * Math.min(now - shedAtMicros, WAIT_MICROS)), now);
     shedAtMicros = now;
     ourShed.add(cost, now);
+  }
+
+  private Spell spell() {
+    double micros = sheddingMicros.get(loop.nowMicros());
+    if (micros < STALL_MICROS_MAX) {
+      return Spell.STALL;
+    }
+    return micros < BURST_MICROS_MAX ? Spell.BURST : Spell.OVERLOAD;
   }
 
   private double shedShare() {
@@ -118,7 +141,13 @@ final class Backlog {
    */
   private double waitMicros() {
     long most = pathMicros + queueMicros();
-    return most - YIELDING * shedShare() * (most - unqueuedMicros());
+    double share =
+        switch (spell()) {
+          case STALL -> 0;
+          case BURST -> shedShare();
+          case OVERLOAD -> Math.min(1, 3 * shedShare());
+        };
+    return most - YIELDING * share * (most - unqueuedMicros());
   }
 
   /** On an idle core the rate lately shown is far below the limit, so more leaves no queue. */
@@ -143,7 +172,10 @@ final class Backlog {
   }
 
   void onCertified(long cost, boolean isOurs, long waitedMicros) {
-    load.onCertified(cost, waitedMicros > 2 * (pathMicros + queueMicros()));
+    load.onCertified(
+        cost,
+        /* wasQueued= */ waitedMicros > pathMicros + PATH_SPREAD_MICROS,
+        /* wasSlow= */ waitedMicros > 2 * (pathMicros + queueMicros()));
     ourLastWait.add(isOurs ? cost : 0, loop.nowMicros());
   }
 

@@ -14,9 +14,16 @@ final class Load {
   /** Up to this share of the time with a cut to run, there is time for what can wait. */
   private static final double EASY_SHARE = 0.5;
 
+  /** A surge is taken whole up to this many times the rate before it. */
+  private static final double HEADROOM_MAX = 4;
+
+  /** With this share of the work queued, a slower validator than this one is the limit. */
+  private static final double QUEUED_SHARE_MAX = 0.25;
+
   private final Loop loop;
   private final long memoryMicros;
   private final DecayingSum done;
+  private final DecayingSum queued;
   private final DecayingSum slow;
   private final DecayingSum busy;
   private long ranMicros;
@@ -25,6 +32,7 @@ final class Load {
     this.loop = loop;
     this.memoryMicros = memoryMicros;
     this.done = new DecayingSum(memoryMicros);
+    this.queued = new DecayingSum(memoryMicros);
     this.slow = new DecayingSum(10 * memoryMicros);
     this.busy = new DecayingSum(memoryMicros);
     this.ranMicros = loop.nowMicros();
@@ -37,7 +45,8 @@ final class Load {
     ranMicros = now;
   }
 
-  void onCertified(long cost, boolean wasSlow) {
+  void onCertified(long cost, boolean wasQueued, boolean wasSlow) {
+    queued.add(wasQueued ? cost : 0, loop.nowMicros());
     done.add(cost, loop.nowMicros());
     slow.add(wasSlow ? cost : 0, loop.nowMicros());
   }
@@ -51,6 +60,14 @@ final class Load {
   double room() {
     long now = loop.nowMicros();
     return Math.max(COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(now)), done.get(now));
+  }
+
+  /** The same or more: while nothing queues, what it would get through if it were never idle. */
+  double roomWithHeadroom() {
+    double lately = done.get(loop.nowMicros());
+    double calm = Math.max(0, 1 - queued.get(loop.nowMicros()) / (QUEUED_SHARE_MAX * (1 + lately)));
+    double headroom = Math.clamp(1 / busyShare(0), 1, HEADROOM_MAX);
+    return Math.max(room(), lately * (1 + calm * (headroom - 1)));
   }
 
   /** From 1 with no cut to run, to 0 with always one. It is small well before that. */

@@ -79,6 +79,11 @@ final class Doors {
     return gates.size();
   }
 
+  /** The core does nothing for so long, as in a long collection. */
+  void stall(long micros) {
+    workLeft -= costPerSecond * micros / SECOND;
+  }
+
   /** Tells every door that a purse has just been paid. */
   void credit(Hash purse, long tokens) {
     gates.forEach(gate -> gate.shares.onReceived(purse, tokens));

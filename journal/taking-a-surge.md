@@ -1,0 +1,25 @@
+# Taking a surge, and a stall
+
+**Problem.** When the load rose from 3,000 to 10,000 a second at once, the p99 was 3.4 to 5.4 s. A stall of a second near the limit made some users wait 5 to 10 s. And since [the brake](one-brake.md), those who got in during an overload waited 2.1 to 2.7 s.
+
+**Causes.** A door's room was the rate lately *shown*, which on an idle network says nothing of its limit. Whoever it then turned away became a retry, and retries enter only when nothing queues, so they stood behind all newcomers. Shedding also shrank the room at once, which shed more.
+
+**Changes.** Figures are from the model of the doors (`SurgeTest`), in ms.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| While receipts come with no queue, the room is the rate shown over the share of time that cuts took, up to four times | 3,000 to 10,000 of a possible 12,000, with votes 60 ms slower than usual: the longest wait | 1,301 | 629, the usual wait |
+| Until a door has shed for a second in all, it keeps its whole queue, and takes retries as new | A stall of 1.5 s at 87% of the limit: the p99 of 26 s | 6,759 | 2,912 |
+| In a lasting overload the queue yields as far as it ever does, from a third shed | 1.5 times the limit: the longest time from lane to cut | 798 | 620 |
+
+Taking retries as new gave 4,370 to 3,433 of the second row by itself.
+
+**Why two signals.** A quick validator among slow ones is idle in an overload, so its own share of time would overrate the network. Waits alone come a whole path late, and a network at nine-tenths of its limit would take seconds of queue before they did.
+
+**What failed.**
+
+- Giving up 85% of the queue, not 70%. Waits in an overload fell by another 150, but the room was then smaller than the retries' own. They shut newcomers out after a burst: a p99 of 7,873.
+- Yielding fully from 4.5 s of shedding. More of a burst was left outside, and the p99 five seconds after it was 724, against a bound of 540.
+- A grace of 1.5 s did better for the stall, and worse after a burst.
+
+**Still marginal.** Five seconds after a burst that marks no retries, the p99 over four seeds was 538 to 613. Counting three quarters of the unheard blocks' time for retries gave 506 to 628, and took a marked burst from 506 to 493 in all four. Half was worse for both. So the test of 540 passes for its seed, and not for every seed. Among 24 doors of which a few take most, the overload's longest wait did not fall.
