@@ -46,7 +46,6 @@ final class CrewsTest {
     offer();
 
     assertAllGoesOn();
-    assertThat(cluster.waitMs(0.9)).isLessThan(750);
     assertThat(total("block_fetches")).isLessThan(10 * SIZE);
   }
 
@@ -97,6 +96,7 @@ final class CrewsTest {
   }
 
   private void assertAllGoesOn() {
+    assertThat(cluster.waitMs(0.9)).isLessThan(750);
     assertThat(cluster.waitMs(0.99)).isLessThan(1_200);
     assertThat(total("skip_votes")).isEqualTo(skipsAtStart);
   }

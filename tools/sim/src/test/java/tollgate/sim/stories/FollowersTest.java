@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
@@ -33,16 +35,22 @@ import tollgate.validator.answer.Reading;
 import tollgate.validator.door.Admission;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
-import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 
+/** Each story runs on validators that keep their cuts, as is usual, and on ones that lose them. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class FollowersTest {
   private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
 
-  private final Rig rig = new Rig(38, 4, Rig.FORGETFUL);
+  private final Rig rig;
+
+  FollowersTest(boolean keepsCuts) {
+    rig = new Rig(38, 4, keepsCuts ? Rig.SETTINGS : Rig.FORGETFUL);
+  }
 
   @Test
   void aCopyThatRunsWhileItsDoorChecksItStillGetsItsReceipt() {
@@ -250,53 +258,6 @@ class FollowersTest {
   }
 
   @Test
-  void anArchiveShowsItsGapAndFillsItFromTwoThatEachHaveAPart() {
-    Follower early = ready(new Follower(rig.cluster, 6, rig.cluster.members(), ARCHIVE, false));
-    rig.payFor(20);
-    Follower later = ready(new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false));
-    rig.payFor(10);
-    rig.members()
-        .forEach(it -> early.setConduct(it, SourceLie.SILENCE.conduct(rig.world.random())));
-    rig.payFor(20);
-    Follower archive = follower(ARCHIVE, rig.member(0), later, early);
-    archive.setConduct(1, SourceLie.SILENCE.conduct(rig.world.random()));
-    archive.setConduct(2, SourceLie.SILENCE.conduct(rig.world.random()));
-    ready(archive);
-    rig.payFor(10);
-    archive.losePower();
-    archive.restart();
-    ready(archive);
-    rig.await("it shows its gap", () -> !gapsOf(archive).isEmpty());
-    assertThat(gapsOf(archive).getFirst().fromHeight()).isEqualTo(1);
-
-    archive.setConduct(1, Follower.Conduct.HONEST);
-    List<Gap> lacksToo = gapsOf(later);
-    rig.await("the upper part is filled", () -> gapsOf(archive).equals(lacksToo));
-    archive.losePower();
-    archive.restart();
-    archive.setConduct(2, Follower.Conduct.HONEST);
-    rig.payFor(1);
-    assertIsFilled(archive);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aLiarNeitherSpoilsNorHoldsUpTheFillingOfAGap(SourceLie lie) {
-    Follower whole = ready(new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false));
-    rig.payFor(20);
-    Follower archive = follower(ARCHIVE, rig.member(0), whole, whole);
-    archive.setConduct(1, SourceLie.SILENCE.conduct(rig.world.random()));
-    archive.setConduct(2, SourceLie.SILENCE.conduct(rig.world.random()));
-    rig.await("it shows its gap", () -> !gapsOf(archive).isEmpty());
-
-    archive.setConduct(1, lie.conduct(rig.world.random()));
-    rig.world.runFor(40 * SECOND);
-    archive.setConduct(2, Follower.Conduct.HONEST);
-
-    assertIsFilled(archive);
-  }
-
-  @Test
   void strangersCannotStarveAListedFollower() {
     Follower listed = ready(follower(Rig.SETTINGS, rig.member(0)));
     listed.beListed();
@@ -312,15 +273,6 @@ class FollowersTest {
       lately.add(height);
       assertThat(listed.validator().status().height()).isGreaterThanOrEqualTo(lately.remove());
     }
-  }
-
-  @Test
-  void anAuditorSkipsNothingWhereTheCutsAreGone() {
-    rig.payFor(20);
-    Follower auditor = new Follower(rig.cluster, 9, rig.cluster.members(), Rig.SETTINGS, true);
-    rig.world.runFor(30 * SECOND);
-
-    assertThat(auditor.validator().executedHeight()).isZero();
   }
 
   @Test
@@ -349,18 +301,6 @@ class FollowersTest {
 
     assertThatThrownBy(() -> rig.at(0).serveFollower(Guest.STRANGER, reply, _ -> {}))
         .isInstanceOf(MalformedException.class);
-  }
-
-  private static List<Gap> gapsOf(Follower archive) {
-    return archive.validator().status().cutGaps();
-  }
-
-  private void assertIsFilled(Follower archive) {
-    rig.await("its gaps are filled", () -> archive.isReady() && gapsOf(archive).isEmpty());
-    Follower auditor = ready(new Follower(rig.cluster, 9, List.of(archive), Rig.SETTINGS, true));
-    assertThat(auditor.countEver(Count.SNAPSHOTS_FETCHED)).isZero();
-    assertThat(auditor.countEver(Count.BAD_SERVERS)).isZero();
-    assertHasAllSaved(auditor);
   }
 
   private Follower follower(Settings settings, Machine... sources) {

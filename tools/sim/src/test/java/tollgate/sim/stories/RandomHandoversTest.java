@@ -91,6 +91,9 @@ final class RandomHandoversTest {
     /** Wiped or new, and not ready since. */
     private final BitSet unsound = new BitSet();
 
+    /** Stopped by a harm, and not ready since. */
+    private final BitSet restarted = new BitSet();
+
     private final Map<Integer, Runnable> restores = new HashMap<>();
     private final Map<Integer, Integer> waitedSeconds = new HashMap<>();
     private Runnable eachTick = () -> {};
@@ -145,10 +148,19 @@ final class RandomHandoversTest {
       waitedSeconds.keySet().retainAll(waiting);
       for (int key : waiting) {
         if (waitedSeconds.merge(key, 1, Integer::sum) > Operator.PATIENCE_SECONDS
-            && Operator.mayBeNeeded(running, rig.committee())) {
+            && Operator.mayBeNeeded(running, rig.committee())
+            && hasRestartedMany()) {
           rig.at(key).validator().vouchForDisk();
         }
       }
+    }
+
+    /** It goes by what the story did, since a validator may be wrong about its own disk. */
+    private boolean hasRestartedMany() {
+      List<Integer> keys = rig.members().stream().map(it -> it.key).toList();
+      List<Integer> whole = keys.stream().filter(it -> !liars.get(it) && !unsound.get(it)).toList();
+      return whole.stream().filter(it -> !restarted.get(it)).count() <= faultsMax
+          && 10 * whole.size() < 9 * keys.size();
     }
 
     private void readAsAFollower() {
@@ -204,6 +216,7 @@ final class RandomHandoversTest {
           unsound.set(machine.key);
         } else if (isReady(machine)) {
           unsound.clear(machine.key);
+          restarted.clear(machine.key);
         }
       }
     }
@@ -271,6 +284,7 @@ final class RandomHandoversTest {
           return () -> rig.cutOff.clear(victim.key);
         }
       }
+      victims.stream().filter(it -> !it.isUp()).forEach(it -> restarted.set(it.key));
       return () -> victims.stream().filter(it -> !it.isUp()).forEach(Machine::start);
     }
 
