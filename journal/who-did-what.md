@@ -13,3 +13,9 @@
 **The history.** Topics come from a receipt's bytes, so a signer must be named in them. Under rules 8 each signer and purse that a first receipt does not name gets a credit of 0. That costs 33 bytes each, and nothing for those who pay for themselves. A receipt that only says "queued" names no one, since the one that follows does.
 
 **The method.** A block can name its parameters as a method does, and pass it other values. So a `call` is reported only if the program is, byte for byte, the block that the clients build for that method.
+
+## References
+
+A field in the intent would need new rules, and a new receipt to show it. So a reference is an event, `("reference", asset, amount, text)`, from a standard block. Payments without one do not grow.
+
+Any code can emit that. The first rule was only that the amounts fit the payee's `payment` items. It fails: a stranger's block can set off a service's payout of someone else's money, and claim it for the stranger's own invoice. So a deployment's own code speaks only for money that it drew, and only then is a reference called the payer's. A service's is shown with its id. Each emitter's amounts are added up apart, so that a forger cannot push an honest reference over the total and hide it.

@@ -60,6 +60,7 @@ export {
   type Receipt,
   type Refusal,
 } from "./receipt.js";
+export { type Payment, payment, type Reference, referencesOf } from "./references.js";
 export type { Input, Output } from "./shapes.js";
 export {
   type Address,

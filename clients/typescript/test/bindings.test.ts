@@ -10,7 +10,10 @@ import {
   checkAddress,
   Deployment,
   formatAddress,
+  payment,
   Purse,
+  referencesOf,
+  TOKEN,
   SigningKey,
   type TypedCall,
   verifyParticulars,
@@ -83,6 +86,23 @@ test("a sponsored caller finds its call in its history, with its method and argu
   assert.deepEqual(verifyParticulars(id, found.bytes), found);
   assert.throws(() => verifyParticulars(id, other.bytes), /another's/);
   assert.throws(() => verifyParticulars(id, { ...found.bytes, code: other.bytes.code }), /signed/);
+});
+
+test("a payment has its payer's reference, and a forged one is dropped", async () => {
+  const order = { signers: [owner], to: bobs, amount: 5n, reference: '=1, "é"\n' } as const;
+  const paid = await net.submit(payment(net.network, order));
+  const [payee, payer] = [Purse.of(bob).address, name.publisher];
+  assert.deepEqual(referencesOf(paid), [
+    { payee, asset: TOKEN, amount: 5n, text: order.reference, emitter: paid.id, payer },
+  ]);
+  assert.throws(() => payment(net.network, { ...order, reference: "é".repeat(71) }), /140/);
+  const printed = await net.run("transfer", "5", "--to", bobs, "--reference", "7", "--json");
+  assert.equal((JSON.parse(printed) as { program: string }).program, paid.program);
+
+  assert.deepEqual(referencesOf({ ...paid, events: [...paid.events, ...paid.events] }), []);
+  assert.deepEqual(referencesOf({ ...paid, id: service.name.pin })[0]?.payer, undefined);
+  const toOther = paid.events.map((it) => ({ ...it, topic: payer }));
+  assert.deepEqual(referencesOf({ ...paid, events: toOther }), []);
 });
 
 test("a call that is submitted twice runs once, and wide numbers are exact", async () => {

@@ -145,6 +145,11 @@ public record Receipt(
     return Item.of(this);
   }
 
+  /** The texts that came with its payments. */
+  public List<Reference> references() {
+    return Reference.of(this);
+  }
+
   /** The purse that this receipt debits for the fuel and the deposit, if it does. */
   @Nullable Hash payer() {
     return status == Status.FOLLOW_UP || movements.debits().isEmpty()

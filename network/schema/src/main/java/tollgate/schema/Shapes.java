@@ -19,6 +19,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Item;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
+import tollgate.protocol.Reference;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.WholeRun;
 
@@ -35,6 +36,7 @@ public final class Shapes {
   public static Map<String, @Nullable Object> of(Receipt receipt) {
     Refusal refusal = receipt.refusal();
     List<Item> items = receipt.items();
+    List<Reference> references = receipt.references();
     Map<String, @Nullable Object> json =
         Json.object(
             "id",
@@ -73,6 +75,8 @@ public final class Shapes {
             receipt.movements().assets().isEmpty() ? null : receipt.movements().assets(),
             "items",
             items.isEmpty() ? null : items,
+            "references",
+            references.isEmpty() ? null : references,
             "refusal",
             refusal == null ? null : of(refusal),
             "earlierReceipts",

@@ -8,13 +8,16 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tollgate.cli.user.Shown;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Reference;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
 import tollgate.protocol.WholeRun;
@@ -93,6 +96,7 @@ public final class ReceiptText {
     parts.forEach(part -> lines.addAll(rows(part.items(), assetName)));
     for (Receipt part : parts) {
       Effects effects = part.effects();
+      part.references().forEach(each -> lines.add(describe(each)));
       effects.output().forEach(each -> lines.add(row("output", each)));
       effects.errorOutput().forEach(each -> lines.add(row("stderr", each)));
       lines.addAll(events(effects, _ -> true));
@@ -122,6 +126,23 @@ public final class ReceiptText {
     return row("event", event.value())
         + "\n"
         + row("emitter", emitter == null ? "unknown" : "deployment " + emitter.deployment());
+  }
+
+  /** Its text comes last, in quotes, so that nothing in it can pass for who gave it. */
+  public static String describe(Reference it) {
+    Hash payer = it.payer();
+    String giver =
+        payer == null
+            ? "says deployment " + it.emitter()
+            : "from its payer " + TextForm.ADDRESS.format(payer);
+    return row(
+        "reference",
+        "for %s to %s, %s: %s"
+            .formatted(
+                count(it.amount()),
+                TextForm.ADDRESS.format(it.payee()),
+                giver,
+                Shown.of(new Data.Text(it.text()))));
   }
 
   /** It leaves out what contracts held already, which the rows below it may pay out. */

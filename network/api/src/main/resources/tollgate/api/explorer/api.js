@@ -14,6 +14,7 @@
  * @typedef {{threshold: number, owners: {key: string, serial: number}[]}} Owners
  *
  * @typedef {object} Receipt
+ * @property {{payee: string, asset: string, amount: Tokens, text: string, emitter: string, payer?: string}[]} [references]
  * @property {string} id
  * @property {"executed" | "running" | "refused" | "faulted" | "follow-up"} status
  * @property {number} height

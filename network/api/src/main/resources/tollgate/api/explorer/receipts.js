@@ -60,7 +60,11 @@ function fuel({ status, charge, bound }) {
  * @param {Receipt} receipt
  * @param {string} [purse]
  */
-function gist({ refusal, faults, events, output }, purse) {
+function gist({ refusal, faults, events, output, references = [] }, purse) {
+  const given = references.find(
+    ({ payer, payee }) => payer && [payer, payee].includes(purse ?? payer),
+  );
+  if (given) return el("span", "Payer's reference: ", el("bdi", JSON.stringify(given.text)));
   const event = events.find(({ topic }) => topic === purse);
   const said = refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0] ?? events[0]?.value;
   // A part of a value could pass for the whole.
@@ -191,6 +195,16 @@ export function effectCards(receipt) {
       el("span", signed(amount), " ", assetLink(asset)),
       counterparty && hashLink("purse", counterparty),
     ]);
+  const references = parts
+    .flatMap((part) => part.references ?? [])
+    .map(({ payee, amount, asset, text, emitter, payer }) => [
+      payer
+        ? el("span", "its payer ", hashLink("purse", payer))
+        : el("span", "deployment ", hashLink("deployment", emitter)),
+      hashLink("purse", payee),
+      el("span", count(amount), " ", assetLink(asset)),
+      el("bdi", JSON.stringify(text)),
+    ]);
   const byTopic = new Map(names.map((name) => [topicOf(name), name]));
   /** @param {string} topic */
   function topicLink(topic) {
@@ -210,6 +224,8 @@ export function effectCards(receipt) {
     faults.length > 0 && card("Faults", ...faults.map(describeFault)),
     output.length > 0 && card("Output", ...output.map((line) => el("pre", line))),
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
+    references.length > 0 &&
+      card("References", table(["Given by", "Payee", "#Amount", "Text"], references)),
     told.length > 0 && card("Events", table(["From", "To", "Value"], told)),
     called.length > 0 && card("Names", table(["Label", "Publisher"], called)),
     moves.length > 0 && card("Movements", table(["Purse", "For", "#Amount", "With"], moves)),

@@ -9,6 +9,7 @@ import tollgate.codec.Hash;
 import tollgate.protocol.Item;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Reference;
 import tollgate.schema.Json;
 
 /**
@@ -23,20 +24,24 @@ record Posting(
     long timeMs,
     String status,
     @Nullable List<Name> contracts,
-    List<Item> items) {
+    List<Item> items,
+    List<Reference> references) {
   private static final Item.Kind[] KINDS = Item.Kind.values();
 
   static Posting of(Receipt receipt, Contracts contracts, Hash purse) {
+    List<Item> items =
+        receipt.items().stream()
+            .filter(it -> it.purse().equals(purse))
+            .sorted(Comparator.comparing(it -> it.amount() < 0))
+            .toList();
     return new Posting(
         receipt.id(),
         receipt.height(),
         receipt.timeMs(),
         Json.word(receipt.status()),
         contracts.of(receipt).orElse(null),
-        receipt.items().stream()
-            .filter(it -> it.purse().equals(purse))
-            .sorted(Comparator.comparing(it -> it.amount() < 0))
-            .toList());
+        items,
+        receipt.references().stream().filter(it -> items.stream().anyMatch(it::concerns)).toList());
   }
 
   static Posting decode(Decoder in) {
@@ -54,7 +59,27 @@ record Posting(
                     in.hash(),
                     in.tag(KINDS),
                     in.signed(),
-                    in.bool() ? in.hash() : null)));
+                    in.bool() ? in.hash() : null)),
+        in.list(in.remaining(), Posting::decodeReference));
+  }
+
+  private static Reference decodeReference(Decoder in) {
+    return new Reference(
+        in.hash(),
+        in.hash(),
+        in.nat(),
+        in.text(in.remaining()),
+        in.hash(),
+        in.bool() ? in.hash() : null);
+  }
+
+  private static void encodeReference(Reference it, Encoder out) {
+    Hash payer = it.payer();
+    out.hash(it.payee()).hash(it.asset()).nat(it.amount()).text(it.text()).hash(it.emitter());
+    out.bool(payer != null);
+    if (payer != null) {
+      out.hash(payer);
+    }
   }
 
   void encode(Encoder out) {
@@ -71,5 +96,6 @@ record Posting(
         out.hash(other);
       }
     }
+    out.list(references, Posting::encodeReference);
   }
 }

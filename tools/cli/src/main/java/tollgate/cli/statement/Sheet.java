@@ -3,6 +3,7 @@ package tollgate.cli.statement;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,11 +16,12 @@ import tollgate.codec.TextForm;
 import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
+import tollgate.protocol.Reference;
 import tollgate.schema.Json;
 
 /**
- * A statement's CSV. What strangers chose, a label or an asset's name, comes after its publisher's
- * address. So no cell begins with their text, and none can be read as a formula, number or date.
+ * A statement's CSV. What strangers chose, a label, an asset's name or a reference, comes after who
+ * chose it. So no cell begins with their text, and none can be read as a formula, number or date.
  */
 final class Sheet {
   private static final CSVFormat FORMAT =
@@ -27,7 +29,7 @@ final class Sheet {
           .builder()
           .setQuoteMode(QuoteMode.NON_NUMERIC)
           .setHeader(
-              "time,height,receipt,status,asset,asset_id,kind,amount,balance,counterparty,contract,note"
+              "time,height,receipt,status,asset,asset_id,kind,amount,balance,counterparty,contract,note,reference"
                   .split(","))
           .get();
 
@@ -60,14 +62,39 @@ final class Sheet {
         balance,
         other == null ? null : TextForm.ADDRESS.format(other),
         contracts == null ? null : listed(contracts),
-        contracts == null ? "the receipt or program that names its contract is pruned" : null);
+        contracts == null ? "the receipt or program that names its contract is pruned" : null,
+        referencesOn(item, posting));
+  }
+
+  private static @Nullable String referencesOn(Item item, Posting posting) {
+    StringJoiner cell = new StringJoiner(" | ");
+    for (Reference it : posting.references()) {
+      if (it.concerns(item)) {
+        String giver = it.payer() == null ? "deployment " + it.emitter() : "payer";
+        String part = it.amount() == Math.abs(item.amount()) ? "" : " for " + it.amount();
+        cell.add(giver + part + ": " + escaped(it.text()));
+      }
+    }
+    return cell.length() == 0 ? null : cell.toString();
   }
 
   /** A row that moves nothing. */
   void mark(String kind, @Nullable Instant time, Hash asset, @Nullable Long balance, String note)
       throws IOException {
     printer.printRecord(
-        time, null, null, null, name(asset), id(asset), kind, null, balance, null, null, note);
+        time,
+        null,
+        null,
+        null,
+        name(asset),
+        id(asset),
+        kind,
+        null,
+        balance,
+        null,
+        null,
+        note,
+        null);
   }
 
   private String name(Hash asset) {

@@ -55,6 +55,9 @@ final class About {
                 "asset", signed(change) + " of " + AssetNames.shown(flow.asset(), session)));
       }
     }
+    receipt.references().stream()
+        .filter(it -> label != null || address.equals(it.payee()) || address.equals(it.payer()))
+        .forEach(it -> lines.add(ReceiptText.describe(it)));
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
       lines.add(ReceiptText.row("why", ReceiptText.why(refusal)));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.language.Cautions;
 import tollgate.cli.language.ServiceTerms;
+import tollgate.client.Payment;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
@@ -209,7 +210,8 @@ final class DeploymentFile {
   private static String originOf(VerifiedProgram program) {
     if (program.hash().equals(Example.TRANSFER.program().hash())
         || (program.program().direct() != null
-            && program.hash().equals(TransferCommand.ofAsset().hash()))) {
+            && (program.hash().equals(TransferCommand.ofAsset().hash())
+                || program.hash().equals(Payment.program().hash())))) {
       return "That is the program of: tollgate transfer";
     }
     return ServiceMethod.isCall(program)

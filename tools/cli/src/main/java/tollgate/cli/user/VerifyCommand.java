@@ -52,6 +52,7 @@ final class VerifyCommand implements Action {
           "form",
           "assets",
           "items",
+          "references",
           "wholeRun");
 
   @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,61 @@ class TrailTest {
       Receipt receipt = client.receipt(id, 0).join().receipt();
       assertThat(client.particulars(List.of(receipt)).join().get(id).call().orElseThrow().method())
           .isEqualTo("deliver");
+    }
+  }
+
+  @Test
+  void aStatementShowsAReferenceAsTextWithWhoGaveIt() throws IOException {
+    Files.writeString(
+        folder.resolve("till.rho"),
+        """
+        param money: Asset
+        service "till" ends never {
+          cell pot: Stack
+          method fund(some: Stack) { pot = join(pot, some, caller()) }
+          method release(to: Address, says: String<16>) {
+            let amount = count(pot)
+            deposit(pot, to)
+            if (says != "") { emit(to, ("reference", money, amount, says)) }
+          }
+        }""");
+    Files.writeString(
+        folder.resolve("forge.rho"),
+        """
+        param to: Address, money: Asset, paid: Nat
+        purse wallet
+        import service till
+        atomic as wallet {
+          till.release(to, "")
+          deposit(draw(wallet, paid), to)
+          emit(to, ("reference", money, 40, "forged"))
+        }""");
+    String till = run("deploy till.rho --key dev:0 --arg money=token").get("id").text();
+    String forge =
+        "deploy forge.rho --key dev:8 --import till=dev:0 --arg to=dev:6 --arg money=token";
+    desk.awaitLaggards();
+
+    JsonValue paid = run("transfer 5 --from dev:5 --to dev:6 --reference =1+1;é|");
+    assertThat(verify(Json.toText(paid).replace("\"text\":\"=1", "\"text\":\"=2")).errorCode())
+        .isEqualTo("altered");
+    run("call dev:0 till fund --key dev:5 --arg some=30");
+    run("call dev:0 till release --key dev:8 --arg to=dev:6 --arg says=lot7");
+    assertThat(run(forge + " --arg paid=1").find("references")).as("pays too little").isEmpty();
+    run("call dev:0 till fund --key dev:5 --arg some=40");
+    JsonValue last = run(forge + " --arg paid=0");
+    assertThat(last.find("references")).as("claims another's payment").isEmpty();
+
+    String recent = " --min-height " + last.get("height").nat();
+    assertThat(referencesIn(desk.run("statement dev:6" + recent).out()))
+        .containsExactly("payer: =1+1\\u{3B}\\u{E9}\\u{7C}", "deployment " + till + ": lot7");
+    assertThat(desk.run("statement dev:5" + recent).out()).contains("payer: =1+1");
+    assertThat(desk.run("transfer 5 --to dev:6 --reference " + "é".repeat(71)).exitCode())
+        .isEqualTo(2);
+  }
+
+  private static List<String> referencesIn(String csv) throws IOException {
+    try (CSVParser rows = CSVParser.parse(csv, CSVFormat.RFC4180.builder().setHeader().get())) {
+      return rows.stream().map(it -> it.get("reference")).filter(it -> !it.isEmpty()).toList();
     }
   }
 
