@@ -41,6 +41,7 @@
 - [Who did what](who-did-what.md)
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
+- [Limited keys](limited-keys.md)
 - [Passkeys, P-256 and outside signers](passkeys.md)
 - [Ceilings, bound purses and co-signing](ceilings-and-bound-purses.md)
 - [One deposit for all that is kept](deposit.md)

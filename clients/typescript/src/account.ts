@@ -3,10 +3,11 @@ import { recordIn } from "./assets.js";
 import type { Seat } from "./clauses.js";
 import type { Committee } from "./committee.js";
 import type { PublicKey, Signer } from "./key.js";
+import { type KeyLimits, type LimitedKey, meterOf } from "./limits.js";
 import { byKey, checkOwners, decodeOwners, type OwnerKey, type Owners } from "./owners.js";
 import { type Certified, VERSION } from "./proofs.js";
 import { Purse } from "./purse.js";
-import { parsePublicKey } from "./text.js";
+import { parsePublicKey, toAddress } from "./text.js";
 
 const SIGNER_FAMILY = "40";
 
@@ -21,10 +22,12 @@ export class Account {
   /**
    * @param owners as from `client.owners`
    * @param keys the owners who sign: those at hand, and the `tgpub1…` of any who will sign later
+   * @param isLimited set by {@link limited}
    */
   constructor(
     readonly owners: Owners,
     readonly keys: readonly Holder[],
+    readonly isLimited = false,
   ) {
     this.publicKey = checkOwners(owners).name;
     for (const key of keys.map(publicKeyOf))
@@ -38,7 +41,21 @@ export class Account {
   /** A key that still signs for itself. */
   static first(key: Signer): Account {
     const name = key.publicKey;
-    return new Account({ name, version: 0, threshold: 1, keys: [{ key: name, serial: 0 }] }, [key]);
+    return new Account(
+      { name, version: 0, threshold: 1, keys: [{ key: name, serial: 0 }], limited: [] },
+      [key],
+    );
+  }
+
+  /** An account as one of its limited keys signs for it. It must be the first of the `signers`. */
+  static limited(owners: Owners, key: Holder): Account {
+    const found = owners.limited.find((it) => it.key === publicKeyOf(key));
+    demand(found !== undefined, `key ${publicKeyOf(key)} is no limited key of that account`);
+    return new Account(
+      { ...owners, threshold: 1, keys: [{ key: found.key, serial: found.serial }] },
+      [key],
+      true,
+    );
   }
 
   get address(): Hash {
@@ -72,11 +89,43 @@ export class Account {
     return version === 0 ? [] : [...new Set([...given, ...keys])].slice(0, threshold).sort(byKey);
   }
 
-  /** The account as `replaceOwners` will leave it. A key that stays keeps what it has signed. */
-  withOwners(keys: readonly Holder[], threshold = 1): Account {
+  /** The account as `replaceOwners` will leave it. A key that stays keeps what it has signed. Limited keys are revoked, unless they are kept. */
+  withOwners(keys: readonly Holder[], threshold = 1, { keepLimited = false } = {}): Account {
     const version = this.owners.version + 1;
     const next = keys.map(publicKeyOf).map((key) => this.#find(key) ?? { key, serial: version });
-    return new Account({ name: this.publicKey, version, threshold, keys: next.sort(byKey) }, keys);
+    return new Account(
+      {
+        name: this.publicKey,
+        version,
+        threshold,
+        keys: next.sort(byKey),
+        limited: keepLimited ? this.owners.limited : [],
+      },
+      keys,
+    );
+  }
+
+  /** The same with one more limited key. If it was one already, it starts afresh. */
+  allowing(holder: Holder, limits: KeyLimits): Account {
+    const [key, serial] = [publicKeyOf(holder), this.owners.version + 1];
+    demand(this.#find(key) === undefined, `key ${key} is an owner, so no limit would bind it`);
+    const payees = limits.payees === "any" ? "any" : limits.payees.map(toAddress);
+    return this.#withLimited([...this.#limitedBut(key), { ...limits, payees, key, serial }]);
+  }
+
+  /** The same without a limited key. */
+  revoking(holder: Holder): Account {
+    const others = this.#limitedBut(publicKeyOf(holder));
+    demand(others.length < this.owners.limited.length, "that is no limited key of this account");
+    return this.#withLimited(others);
+  }
+
+  #limitedBut(key: PublicKey): LimitedKey[] {
+    return this.owners.limited.filter((it) => it.key !== key);
+  }
+
+  #withLimited(limited: LimitedKey[]): Account {
+    return new Account({ ...this.owners, version: this.owners.version + 1, limited }, this.keys);
   }
 
   #find(key: PublicKey): OwnerKey | undefined {
@@ -93,6 +142,12 @@ export interface Control {
   readonly address: Hash;
   /** Absent if it still has its first key. */
   readonly owners: Owners | undefined;
+  /** What is left of each allowance in the period of `timeMs`. An expired key has none. */
+  readonly left: readonly {
+    readonly key: PublicKey;
+    readonly asset: Hash;
+    readonly amount: bigint;
+  }[];
   readonly height: number;
   readonly timeMs: number;
 }
@@ -106,14 +161,33 @@ export function verifyOwners(proof: Uint8Array, committee: Committee): Certified
     const root = recordIn(from, SIGNER_FAMILY, digest, record.length > 0 ? record : undefined);
     const { stateRoot, height, timeMs } = committee.readCertified(from);
     demand(root === stateRoot, "the owners are not in their checkpoint");
-    const owners = record.length > 0 ? Decoder.whole(record, ownersInRecord) : undefined;
-    return { address, owners, height, timeMs, proof };
+    const held =
+      record.length > 0
+        ? Decoder.whole(record, (it) => readRecord(it, timeMs))
+        : { owners: undefined, left: [] };
+    return { address, ...held, height, timeMs, proof };
   });
 }
 
-function ownersInRecord(from: Decoder): Owners {
-  from.hash(); // its address
-  from.hash(); // its depositor
+function readRecord(from: Decoder, timeMs: number): Pick<Control, "owners" | "left"> {
+  const address = from.hash();
   from.nat(); // its version
-  return Decoder.whole(from.bytes(), decodeOwners);
+  const owners = Decoder.whole(from.bytes(), decodeOwners);
+  const used = new Map(
+    from.list(() => {
+      const [id, periodMs, period, amount] = [from.hash(), from.nat(), from.nat(), from.tokens()];
+      return [id, Math.floor(timeMs / periodMs) === period ? amount : 0n] as const;
+    }),
+  );
+  from.list(() => [from.hash(), from.nat()]); // its deposits
+  const left = owners.limited
+    .filter((it) => timeMs <= it.untilMs)
+    .flatMap((it) =>
+      it.allowances.map(({ asset, amount }) => ({
+        key: it.key,
+        asset,
+        amount: amount - (used.get(meterOf(address, it, asset)) ?? 0n),
+      })),
+    );
+  return { owners, left };
 }

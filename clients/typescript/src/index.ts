@@ -10,6 +10,7 @@ export {
   verifyAssets,
 } from "./assets.js";
 export { Account, type Control, verifyOwners } from "./account.js";
+export type { KeyLimits, LimitedKey } from "./limits.js";
 export type { OwnerKey, Owners } from "./owners.js";
 export { replaceOwners } from "./replace-owners.js";
 export type { Bindings } from "./bindings.js";

@@ -1,8 +1,10 @@
 // Who signs for an account whose keys have been replaced. See docs/accounts.md.
 import { type Decoder, demand, type Encoder } from "./codec.js";
 import type { PublicKey } from "./key.js";
+import { decodeLimitedKey, encodeLimitedKey, type LimitedKey } from "./limits.js";
 
 const OWNERS_MAX = 8;
+const LIMITED_MAX = 16;
 
 /** A key that signs for an account, with the version of its owners in which the key joined them. */
 export interface OwnerKey {
@@ -14,11 +16,13 @@ export interface OwnerKey {
 export interface Owners {
   /** The account's first key, from which its addresses come for good. */
   readonly name: PublicKey;
-  /** How often the owners have been replaced. */
+  /** How often its keys have changed. */
   readonly version: number;
   readonly threshold: number;
   /** In ascending order. */
   readonly keys: readonly OwnerKey[];
+  /** The keys that sign for it within limits. */
+  readonly limited: readonly LimitedKey[];
 }
 
 export const byKey = (a: OwnerKey, b: OwnerKey): number => (a.key < b.key ? -1 : 1);
@@ -32,6 +36,10 @@ export function checkOwners(owners: Owners): Owners {
   const { threshold, keys } = owners;
   demand(keys.length <= OWNERS_MAX, `an account has at most ${OWNERS_MAX} owners`);
   demand(new Set(keys.map(({ key }) => key)).size === keys.length, "an owner is listed twice");
+  demand(
+    owners.limited.length <= LIMITED_MAX,
+    `an account has at most ${LIMITED_MAX} limited keys`,
+  );
   demand(
     threshold >= 1 && threshold <= keys.length,
     "an account needs from one to all of its owners",
@@ -53,9 +61,13 @@ export function decodeOwners(from: Decoder): Owners {
     version: from.nat(),
     threshold: from.nat(),
     keys: decodeKeys(from),
+    limited: from.list(() => decodeLimitedKey(from), LIMITED_MAX),
   });
 }
 
-export function encodeOwners({ name, version, threshold, keys }: Owners, out: Encoder): Encoder {
-  return encodeKeys(keys, out.hash(name).nat(version).nat(threshold));
+export function encodeOwners(owners: Owners, out: Encoder): Encoder {
+  const { name, version, threshold, keys, limited } = owners;
+  return encodeKeys(keys, out.hash(name).nat(version).nat(threshold)).list(limited, (it) =>
+    encodeLimitedKey(it, out),
+  );
 }

@@ -15,7 +15,7 @@ const EMPTY_BLOCK =
  * A deployment that makes `next` of an account, from the cut after its own. Each new key must sign
  * it, so a mistyped one locks no one out. The `SigningKey`s of both sign now.
  *
- * @param next from `account.withOwners`
+ * @param next from `account.withOwners`, `allowing` or `revoking`
  */
 export function replaceOwners(
   network: Domain,
@@ -25,8 +25,9 @@ export function replaceOwners(
 ): Deployment {
   demand(
     next.publicKey === account.publicKey && next.owners.version === account.owners.version + 1,
-    "the next owners must come from account.withOwners",
+    "the next owners must come from account.withOwners, allowing or revoking",
   );
+  demand(!account.isLimited, "only owners change keys");
   const bytes = hex.decode(EMPTY_BLOCK);
   const { intent } = Program.ofBlock(bytes).call(network, { ...call, signers: [account] });
   const seats = seatsClause([...(intent.seats ?? []), ...next.seatsOf(newcomersOf(next.owners))]);

@@ -11,6 +11,7 @@ import {
   replaceOwners,
   Deployment,
   p256Signer,
+  TOKEN,
   Purse,
   SigningKey,
   SPONSORED_TOKENS,
@@ -169,6 +170,40 @@ test("a P-256 key signs from its file, and from WebCrypto", async () => {
   const next = first.withOwners([SigningKey.parse(net.read("card.key")), outside], 2);
   const change = await replaceOwners(net.network, first, next).signedWith(outside);
   assert.equal((await net.submit(Deployment.parse(change.toText()))).status, "executed");
+});
+
+test("a limited key pays within its allowance, until it is revoked", async () => {
+  const source =
+    "param to: Address, amount: Nat\npurse wallet\natomic { deposit(draw(wallet, amount), to) }";
+  const pay = await net.build("pay", net.write("pay.rho", source));
+  const [first, bot] = [Account.first(SigningKey.development(25)), SigningKey.development(26)];
+  const limits = {
+    untilMs: Date.now() + 3_600_000,
+    periodMs: 2 ** 50,
+    methods: [],
+    allowances: [{ asset: TOKEN, amount: 1_000n }],
+    payees: [payer.address],
+  };
+  const firm = first.allowing(bot, limits);
+  const { height } = await net.submit(replaceOwners(net.network, first, firm));
+  assert.deepEqual((await net.client.owners(firm.address, height)).owners, firm.owners);
+  const spend = () =>
+    pay.call(net.network, {
+      signers: [Account.limited(firm.owners, bot)],
+      arguments: { to: address(payer), amount: 600n },
+    });
+  const both = await Promise.all(
+    [spend(), Deployment.parse(spend().toText())].map((it) => net.submit(it)),
+  );
+  assert.deepEqual(both.map((it) => it.status).sort(), ["executed", "refused"]);
+  const { left } = await net.client.owners(firm.address, Math.max(...both.map((it) => it.height)));
+  const fuel = both.reduce((sum, it) => sum + it.reductions, 0n);
+  assert.deepEqual(left, [{ key: bot.publicKey, asset: TOKEN, amount: 400n - fuel }]);
+  await net.reach((await net.submit(replaceOwners(net.network, firm, firm.revoking(bot)))).height);
+  assert.equal(
+    (await new Client(net.network, { patienceMs: 1_500 }).submit(spend())).kind,
+    "unknown",
+  );
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {

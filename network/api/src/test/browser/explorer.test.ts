@@ -16,6 +16,7 @@ import {
   Purse,
   replaceOwners,
   SigningKey,
+  TOKEN,
 } from "../../../../../clients/typescript/src/index.js";
 import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
 import { fetchOnceReady, until } from "../../../../../clients/typescript/test/waiting.js";
@@ -241,6 +242,31 @@ visit("a purse shows who signs for it now", async (page) => {
   await net.run("balance", "dev:28", "--validator", "0", "--min-height", String(height));
   await search(page, formatAddress(first.address));
   await cardOf(page, "Owners").getByText(formatPublicKey(next.publicKey)).waitFor();
+});
+
+visit("and what its limited keys may still do", async (page) => {
+  const first = Account.first(SigningKey.development(27));
+  const allowances = [{ asset: TOKEN, amount: 1_500n }];
+  const methods = [{ service: first.address, name: MARKUP }];
+  const limits = {
+    untilMs: Date.now() + 3_600_000,
+    periodMs: 60_000,
+    allowances,
+    payees: [publisher],
+    methods,
+  };
+  const { height } = await net.submit(
+    replaceOwners(net.network, first, first.allowing(alice, limits)),
+  );
+  await net.run("balance", "dev:27", "--validator", "0", "--min-height", String(height));
+  await search(page, formatAddress(first.address));
+  for (const text of [
+    formatPublicKey(alice.publicKey),
+    "1,500 of 1,500 tokens",
+    formatAddress(publisher),
+    MARKUP,
+  ])
+    await cardOf(page, "Owners").getByText(text).waitFor();
 });
 
 visit("a refusal says why, to the last digit", async (page) => {

@@ -8,7 +8,6 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
-import tollgate.kernel.service.SignerRecord;
 import tollgate.kernel.service.Type;
 import tollgate.machine.value.Weight;
 import tollgate.runtime.value.Value;
@@ -21,7 +20,7 @@ import tollgate.runtime.value.Value;
  * @param imports the ids of the services that it imports, which allow what it assumes of them
  * @param intent what was signed, which a service keeps for anyone to read
  * @param inputs the instance's, as its code sees them
- * @param owners the signer's next owners, if it replaces them
+ * @param keys present if it changes its signer's keys, or a limited one has signed it
  */
 public record DirectCall(
     Hash id,
@@ -30,19 +29,20 @@ public record DirectCall(
     List<Hash> imports,
     Bytes intent,
     List<Value> inputs,
-    @Nullable SignerRecord owners) {
+    @Nullable KeyEffect keys) {
   /** Any thread may make one. */
   public DirectCall(Hash id, Instance instance, Hash signer, List<Hash> imports, Bytes intent) {
     this(id, instance, signer, imports, intent, inputsOf(instance), null);
   }
 
-  public DirectCall replacingOwners(SignerRecord next) {
-    return new DirectCall(id, instance, signer, imports, intent, inputs, next);
+  public DirectCall with(KeyEffect effect) {
+    return new DirectCall(id, instance, signer, imports, intent, inputs, effect);
   }
 
-  /** The room that its payer puts up, with that for a first record of owners. */
+  /** The room that its payer puts up, with that for a larger record of keys. */
   public long depositUnits() {
-    return depositUnits(instance, intent) + (owners == null ? 0 : owners.addedUnits());
+    return depositUnits(instance, intent)
+        + (keys instanceof KeyEffect.Change change ? change.units() : 0);
   }
 
   private static List<Value> inputsOf(Instance instance) {

@@ -8,7 +8,6 @@ import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
-import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.asset.AssetMove;
@@ -50,7 +49,11 @@ final class Launch {
     Launch launch = new Launch(call, transaction);
     Value[] draws = launch.draws();
     transaction.attempt(() -> launch.enter(draws), cut.unitsLeft());
-    return transaction.finish(Progress.Phase.DONE);
+    Result result = transaction.finish(Progress.Phase.DONE);
+    if (call.keys() instanceof KeyEffect.Use use) {
+      SignerRecords.count(cut, call.signer(), use, result);
+    }
+    return result;
   }
 
   private Value[] draws() {
@@ -68,9 +71,8 @@ final class Launch {
   private Value enter(Value[] draws) {
     transaction.moveTo(instance.program().hash(), direct.entry().at());
     transaction.step(instance.unwrapSteps());
-    SignerRecord next = call.owners();
-    if (next != null) {
-      SignerRecords.replace(transaction, next);
+    if (call.keys() instanceof KeyEffect.Change change) {
+      SignerRecords.replace(transaction, change.next());
     }
     Bindings bindings = Bindings.of(call);
     Service service = direct.service();

@@ -7,7 +7,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
-import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Census;
 import tollgate.runtime.asset.AssetRecount;
 import tollgate.runtime.storage.Family;
@@ -39,7 +38,7 @@ final class Recount {
           .filter(it -> it.units() > 0)
           .ifPresent(it -> add(it.payer(), 0, it.units()));
       SignerRecords.in(services.records, record)
-          .ifPresent(it -> add(it.depositor(), 0, SignerRecord.UNITS));
+          .ifPresent(found -> found.deposits().forEach(it -> add(it.depositor(), 0, it.units())));
       assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
     services.estates.forEachDepositor(it -> add(it, 0, Prices.HOME_ROOM));

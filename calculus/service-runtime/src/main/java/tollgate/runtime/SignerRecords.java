@@ -1,10 +1,12 @@
 package tollgate.runtime;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.SignerRecord;
+import tollgate.machine.Notice;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.storage.Records;
 
@@ -22,13 +24,38 @@ final class SignerRecords {
       throw new Fault(Fault.Reason.NO_RIGHT, "the account's owners have just been replaced");
     }
     transaction.cut.count(Prices.rowTicks(0));
+    SignerRecord written = present == null ? next : next.after(present);
+    long growth = written.units() - (present == null ? 0 : present.units());
+    if (growth > 0) {
+      transaction.setAside(0, growth, transaction.deployment);
+    }
     if (present == null) {
-      transaction.setAside(0, next.addedUnits(), transaction.deployment);
       records.add(SignerRecord.COUNT_KEY, 1);
     }
-    Hash depositor = present == null ? next.depositor() : present.depositor();
-    records.put(
-        key, new SignerRecord(next.address(), depositor, next.version(), next.owners()).toBytes());
+    records.put(key, written.toBytes());
+  }
+
+  /**
+   * Counts what a call has used of a limited key's allowances. One that aborted has drawn nothing.
+   * Whatever comes back from a draw still counts, or a key could spend what a service pays out.
+   */
+  static void count(ServiceCut cut, Hash signer, KeyEffect.Use use, Result result) {
+    boolean hasAborted =
+        result.progress().notices().stream().anyMatch(it -> it.kind() == Notice.Kind.FAULT);
+    long fuel = result.used().steps() + cut.services.tariff.tokensFor(result.used().room());
+    Records records = cut.services.records;
+    Hash key = SignerRecord.keyOf(signer);
+    SignerRecord record = SignerRecord.of(Objects.requireNonNull(records.get(key)));
+    cut.count(Prices.rowTicks(0));
+    SignerRecord counted =
+        record.withMeters(
+            meter -> {
+              long amount =
+                  (hasAborted ? 0 : use.draws().getOrDefault(meter.id(), 0L))
+                      + (meter.id().equals(use.fuelMeter()) ? fuel : 0);
+              return amount == 0 ? meter : meter.plus(amount, cut.timeMs);
+            });
+    records.put(key, counted.toBytes());
   }
 
   /** A record does not tell its key, but this one starts with what leads back to it. */

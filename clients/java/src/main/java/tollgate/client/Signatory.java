@@ -10,6 +10,7 @@ import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.UserKey;
 import tollgate.protocol.Intent;
+import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 
@@ -17,8 +18,10 @@ import tollgate.protocol.Owners;
  * An account, and those of its owners' keys that are at hand.
  *
  * @param accounts the owners whose own keys have been replaced
+ * @param isLimited whether its one "owner" is really a limited key
  */
-public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accounts) {
+public record Signatory(
+    Owners owners, List<UserKey> keys, List<Signatory> accounts, boolean isLimited) {
   public Signatory {
     keys = List.copyOf(keys);
     accounts = List.copyOf(accounts);
@@ -35,7 +38,7 @@ public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accou
   }
 
   public Signatory(Owners owners, List<UserKey> keys) {
-    this(owners, keys, List.of());
+    this(owners, keys, List.of(), false);
   }
 
   /** A key that signs for itself. */
@@ -54,7 +57,29 @@ public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accou
         accounts.add(owner);
       }
     }
-    return new Signatory(owners, keys, accounts);
+    return new Signatory(owners, keys, accounts, false);
+  }
+
+  /** An account as one of its limited keys signs for it. */
+  public static Signatory limited(Owners owners, UserKey key) {
+    return of(asSeenBy(key.publicKey(), owners), List.of(of(key))).asLimited();
+  }
+
+  /** An account with one of its limited keys in the place of its owners. */
+  public static Owners asSeenBy(PublicKey limited, Owners owners) {
+    LimitedKey found =
+        owners
+            .findLimited(limited)
+            .orElseThrow(
+                () ->
+                    new MalformedException(
+                        "key " + limited.toText() + " is no limited key of that account"));
+    return new Owners(owners.name(), owners.version(), 1, List.of(found.holder()));
+  }
+
+  /** For one whose owners came from {@link #asSeenBy}. */
+  public Signatory asLimited() {
+    return new Signatory(owners, keys, accounts, true);
   }
 
   /** It stands for the account as a signer, and in purses. */
@@ -91,7 +116,10 @@ public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accou
    */
   public Intent approving(Intent intent, Collection<PublicKey> willing) {
     List<Owner> chosen = choose(willing);
-    return seating(intent.approvedBy(name(), chosen), chosen, willing);
+    return seating(
+        isLimited ? intent.limitedTo(name(), chosen.getFirst()) : intent.approvedBy(name(), chosen),
+        chosen,
+        willing);
   }
 
   /** Makes these the next owners of an intent's first signer. */

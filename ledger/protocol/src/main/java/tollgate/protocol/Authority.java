@@ -20,7 +20,7 @@ public final class Authority {
    * @param replaced gives the owners behind a signer's address, unless it has its first key
    */
   public static Optional<String> lackIn(
-      Intent intent, Parties parties, Function<Hash, Optional<Owners>> replaced) {
+      Intent intent, Parties parties, long timeMs, Function<Hash, Optional<Owners>> replaced) {
     for (int i = 0; i < intent.signers().size(); i++) {
       Hash address = parties.signers().get(i);
       Optional<Owners> found = replaced.apply(address);
@@ -31,7 +31,10 @@ public final class Authority {
       Owners owners = found.orElse(Owners.first(name));
       List<Owner> approvers = intent.approversOf(i);
       Optional<String> lack =
-          lackAmong(approvers, owners).or(() -> lackBehind(name, approvers, intent, replaced));
+          (i == 0 && intent.isLimited()
+                  ? lackAsLimited(intent, owners, timeMs)
+                  : lackAmong(approvers, owners))
+              .or(() -> lackBehind(name, approvers, intent, replaced));
       if (lack.isEmpty() && i == 0 && intent.change().isPresent()) {
         Owners next = intent.change().get();
         lack =
@@ -41,6 +44,31 @@ public final class Authority {
       }
       if (lack.isPresent()) {
         return Optional.of("account " + TextForm.ADDRESS.format(address) + ": " + lack.get());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** All that the intent alone shows. {@link Remit} reads the program, and the merge the sums. */
+  private static Optional<String> lackAsLimited(Intent intent, Owners owners, long timeMs) {
+    Owner holder = intent.approversOf(0).getFirst();
+    LimitedKey key =
+        owners.findLimited(holder.key()).filter(it -> it.holder().equals(holder)).orElse(null);
+    if (key == null || timeMs > key.limits().untilMs()) {
+      return Optional.of(
+          "limited key "
+              + holder.key().toText()
+              + (key == null ? " does not sign for it now" : " has expired"));
+    }
+    // Even a refusal would take the deposit for a long window, which no allowance counts.
+    if (intent.window().isLong()) {
+      return Optional.of("a limited key's deployment is valid for 10 minutes at most");
+    }
+    for (int i = 0; i < intent.purses().size(); i++) {
+      List<PublicKey> keys = intent.purses().get(i).policy().keys();
+      if (!keys.equals(List.of(owners.name())) && (i > 0 || keys.contains(owners.name()))) {
+        return Optional.of(
+            "a limited key uses only purses that the account owns alone, and a sponsor's fuel");
       }
     }
     return Optional.empty();

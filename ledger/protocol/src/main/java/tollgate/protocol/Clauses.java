@@ -20,16 +20,22 @@ import tollgate.crypto.PublicKey;
  * @param change the first signer's next owners
  * @param seats who signs for those approvers and new owners whose own keys have been replaced. Each
  *     counts only for those that are named before it, so none can rest on itself
+ * @param isLimited whether the first signer's one approver is a limited key
  */
 public record Clauses(
-    OptionalLong ceiling, List<List<Owner>> approvers, Optional<Owners> change, List<Seat> seats) {
+    OptionalLong ceiling,
+    List<List<Owner>> approvers,
+    Optional<Owners> change,
+    List<Seat> seats,
+    boolean isLimited) {
   public static final Clauses NONE =
-      new Clauses(OptionalLong.empty(), List.of(), Optional.empty(), List.of());
+      new Clauses(OptionalLong.empty(), List.of(), Optional.empty(), List.of(), false);
 
   private static final int CEILING = 1;
   private static final int APPROVERS = 2;
   private static final int CHANGE = 3;
   private static final int SEATS = 4;
+  private static final int LIMITED = 5;
 
   public Clauses {
     Require.that(ceiling.orElse(0) >= 0, "a ceiling is not negative");
@@ -37,6 +43,10 @@ public record Clauses(
     Require.that(
         approvers.isEmpty() || approvers.stream().anyMatch(it -> !it.isEmpty()),
         "a list of approvers names at least one");
+    Require.that(
+        !isLimited
+            || (change.isEmpty() && !approvers.isEmpty() && approvers.getFirst().size() == 1),
+        "a limited key signs alone for the first signer, and changes no keys");
     seats = List.copyOf(seats);
     Require.count(seats, 0, Seat.COUNT_MAX, "replaced owners");
     Require.that(
@@ -54,19 +64,21 @@ public record Clauses(
     List<List<Owner>> approvers = List.of();
     Optional<Owners> change = Optional.empty();
     List<Seat> seats = List.of();
-    int count = in.natUpTo(SEATS);
+    boolean isLimited = false;
+    int count = in.natUpTo(LIMITED);
     for (int i = 0, last = 0; i < count; i++) {
       int tag = in.u8();
-      Require.that(tag > last && tag <= SEATS, "a clause is unknown, or out of order");
+      Require.that(tag > last && tag <= LIMITED, "a clause is unknown, or out of order");
       last = tag;
       switch (tag) {
         case CEILING -> ceiling = OptionalLong.of(in.nat());
         case APPROVERS -> approvers = in.list(Intent.SIGNERS_MAX, Owner::decodeAll);
         case CHANGE -> change = Optional.of(Owners.decode(in));
-        default -> seats = in.list(Seat.COUNT_MAX, Seat::decode);
+        case SEATS -> seats = in.list(Seat.COUNT_MAX, Seat::decode);
+        default -> isLimited = true;
       }
     }
-    Clauses clauses = new Clauses(ceiling, approvers, change, seats);
+    Clauses clauses = new Clauses(ceiling, approvers, change, seats, isLimited);
     Require.that(count > 0 && count == clauses.count(), "a clause is empty");
     return clauses;
   }
@@ -75,7 +87,8 @@ public record Clauses(
     return (ceiling.isPresent() ? 1 : 0)
         + (approvers.isEmpty() ? 0 : 1)
         + (change.isPresent() ? 1 : 0)
-        + (seats.isEmpty() ? 0 : 1);
+        + (seats.isEmpty() ? 0 : 1)
+        + (isLimited ? 1 : 0);
   }
 
   Encoder encode(Encoder out) {
@@ -88,7 +101,7 @@ public record Clauses(
     if (!seats.isEmpty()) {
       out.u8(SEATS).list(seats, Seat::encode);
     }
-    return out;
+    return isLimited ? out.u8(LIMITED) : out;
   }
 
   /** The keys whose signatures an intent with these signers needs, each once. */

@@ -137,7 +137,8 @@ public record Intent(
   /** The same with a ceiling, and so with another id. Every clause needs rules 8. */
   public Intent withCeiling(long tokens) {
     return with(
-        new Clauses(OptionalLong.of(tokens), clauses.approvers(), change(), clauses.seats()));
+        new Clauses(
+            OptionalLong.of(tokens), clauses.approvers(), change(), clauses.seats(), isLimited()));
   }
 
   /** The same, with some of a signer's owners signing for it. */
@@ -153,7 +154,7 @@ public record Intent(
                 ? Collections.nCopies(signers.size(), List.of())
                 : clauses.approvers());
     all.set(signers.indexOf(signer), sorted);
-    return with(new Clauses(ceiling(), all, change(), clauses.seats()));
+    return with(new Clauses(ceiling(), all, change(), clauses.seats(), isLimited()));
   }
 
   /**
@@ -163,12 +164,31 @@ public record Intent(
     List<Seat> seats = new ArrayList<>(clauses.seats());
     seats.removeIf(it -> it.name().equals(owner));
     seats.add(new Seat(owner, owners.stream().sorted(Comparator.comparing(Owner::key)).toList()));
-    return with(new Clauses(ceiling(), clauses.approvers(), change(), seats));
+    return with(new Clauses(ceiling(), clauses.approvers(), change(), seats, isLimited()));
   }
 
   /** The same, replacing its first signer's owners. Its program must be the {@link EmptyBlock}. */
   public Intent changingTo(Owners next) {
-    return with(new Clauses(ceiling(), clauses.approvers(), Optional.of(next), clauses.seats()));
+    return with(
+        new Clauses(
+            ceiling(), clauses.approvers(), Optional.of(next), clauses.seats(), isLimited()));
+  }
+
+  /** The same, with one of a signer's limited keys signing for it. */
+  public Intent limitedTo(PublicKey signer, Owner key) {
+    Require.that(signer.equals(signers.getFirst()), "a limited key signs only for the caller");
+    return with(
+        new Clauses(
+            ceiling(),
+            approvedBy(signer, List.of(key)).clauses.approvers(),
+            change(),
+            clauses.seats(),
+            true));
+  }
+
+  /** Whether a limited key signs for its first signer. */
+  public boolean isLimited() {
+    return clauses.isLimited();
   }
 
   private Intent with(Clauses other) {

@@ -163,8 +163,8 @@ record Books(
   }
 
   @Override
-  public Optional<String> lackOfAuthority(Intent intent) {
-    return new Signers(this).lackIn(intent, Parties.of(intent));
+  public Optional<String> lackOfAuthority(Intent intent, long timeMs) {
+    return new Signers(this, timeMs).lackIn(intent, Parties.of(intent));
   }
 
   @Override

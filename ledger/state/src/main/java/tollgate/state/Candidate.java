@@ -25,13 +25,15 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
 import tollgate.runtime.DirectCall;
+import tollgate.runtime.KeyEffect;
 
 /**
  * A deployment before the merge.
  *
  * @param need absent for a direct call, whose proof tells its room
  * @param ready present for a direct call
- * @param demand the proved demand, with the deposit. Its {@link AssetDraws} come last
+ * @param demand the proved demand, with the deposit. Its {@link Allowances} follow, and its {@link
+ *     AssetDraws} come last
  * @param origin absent if an earlier cut brought it
  */
 record Candidate(
@@ -82,14 +84,18 @@ record Candidate(
     Bytes kept = call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
     DirectCall ready = new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
     Optional<Owners> change = call.intent().change();
-    return change.isPresent() ? ready.replacingOwners(change.get().toRecord(call.payer())) : ready;
+    if (change.isPresent()) {
+      return ready.with(
+          new KeyEffect.Change(change.get().toRecord(call.payer()), change.get().addedUnitsMax()));
+    }
+    return call.intent().isLimited() ? ready.with(Allowances.useBy(call)) : ready;
   }
 
   /** The part of its demand that is tokens. */
   List<Amount> debits() {
     List<Amount> all = demand.amounts();
-    return call.drawsAssets()
-        ? all.subList(0, all.size() - call.instance().assetDemand().size())
+    return call.drawsAssets() || call.intent().isLimited()
+        ? all.subList(0, call.instance().demand().size())
         : all;
   }
 

@@ -97,7 +97,7 @@ final class CutRun {
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     QueueTurn turn = new QueueTurn(books, cut, pricing);
     delayed.addAll(turn.candidates());
-    Signers signers = new Signers(books);
+    Signers signers = new Signers(books, cut.timeMs());
     delayed.removeIf(waiting -> dismissIfRevoked(waiting, signers));
     Entries entries = new Entries(books, cut, pricing, signers, turn.weight());
     List<Candidate> fair =
@@ -106,8 +106,10 @@ final class CutRun {
             delayed.size());
     List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
     AssetDraws draws = new AssetDraws(books.services().assets(), order);
-    CutStanding standing = new CutStanding(books, pricing, draws, room, cut.timeMs());
-    List<Ruling> rulings = draws.explained(Merge.judge(order, cut.timeMs(), standing));
+    Allowances allowances = new Allowances(signers, order, cut.timeMs());
+    CutStanding standing = new CutStanding(books, pricing, draws, allowances, room, cut.timeMs());
+    List<Ruling> rulings =
+        allowances.explained(draws.explained(Merge.judge(order, cut.timeMs(), standing)));
     Outcome outcome = run(order, rulings, standing, entries.surplus());
     direct.wakeEstates(outcome.progress(), workers);
 

@@ -45,6 +45,7 @@ final class CutStanding implements LedgerView<Candidate> {
   private final Books books;
   private final Pricing pricing;
   private final AssetDraws draws;
+  private final Allowances allowances;
   private final long timeMs;
   private final OpenNames openNames;
   private final Deadlines deadlines;
@@ -54,7 +55,14 @@ final class CutStanding implements LedgerView<Candidate> {
   private int vacancies;
   private boolean heedsQueue = true;
 
-  CutStanding(Books books, Pricing pricing, AssetDraws draws, Reservations room, long timeMs) {
+  CutStanding(
+      Books books,
+      Pricing pricing,
+      AssetDraws draws,
+      Allowances allowances,
+      Reservations room,
+      long timeMs) {
+    this.allowances = allowances;
     this.room = room;
     this.draws = draws;
     this.pricing = pricing;
@@ -85,12 +93,12 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public long[] balances(List<Hash> purses) {
-    return draws.balances(purses, pricing.balances());
+    return allowances.correct(purses, draws.balances(purses, pricing.balances()));
   }
 
   @Override
   public long reservedByRunning(Hash purse) {
-    return draws.has(purse) ? 0 : books.machine().heldByRunning(purse);
+    return draws.has(purse) || allowances.has(purse) ? 0 : books.machine().heldByRunning(purse);
   }
 
   @Override
@@ -98,6 +106,10 @@ final class CutStanding implements LedgerView<Candidate> {
     Refusal tooDear = candidate.refusalByCeiling(books.machine().tariff());
     if (tooDear != null) {
       return refuse(tooDear);
+    }
+    Refusal beyondKey = allowances.refusalOf(candidate);
+    if (beyondKey != null) {
+      return refuse(beyondKey);
     }
     Refusal frozen = draws.refusalOf(candidate);
     if (frozen != null) {

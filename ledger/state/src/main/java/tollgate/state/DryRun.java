@@ -40,7 +40,8 @@ final class DryRun {
             Wanted.allOf(call.intent().imports()),
             Candidate.Wait.none(timeMs - CutStanding.IMPORT_WAIT_MS_MAX),
             null);
-    Optional<String> lack = new Signers(books).lackIn(call.intent(), call.parties());
+    Signers signers = new Signers(books, timeMs);
+    Optional<String> lack = signers.lackIn(call.intent(), call.parties());
     if (lack.isPresent()) {
       return writer.refused(impatient, Signers.refusalFor(lack.get()));
     }
@@ -48,7 +49,9 @@ final class DryRun {
     Reservations room =
         new Reservations(
             books, pricing, direct, it -> unusedId(it.call()), writer.height(), timeMs);
-    CutStanding standing = new CutStanding(books, pricing, draws, room, timeMs).ignoringQueue();
+    Allowances allowances = new Allowances(signers, List.of(impatient), timeMs);
+    CutStanding standing =
+        new CutStanding(books, pricing, draws, allowances, room, timeMs).ignoringQueue();
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
@@ -58,8 +61,9 @@ final class DryRun {
         long outstanding = standing.reservedByRunning(part.purse());
         return writer.refused(
             impatient,
-            draws.explain(
-                new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding)));
+            allowances.explain(
+                draws.explain(
+                    new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding))));
       }
     }
     if (call.isDirect()) {

@@ -58,7 +58,7 @@ public interface Engine {
   }
 
   /** Rules 3 queue nothing. */
-  default Optional<String> lackOfAuthority(Intent intent) {
+  default Optional<String> lackOfAuthority(Intent intent, long timeMs) {
     return Optional.empty();
   }
 

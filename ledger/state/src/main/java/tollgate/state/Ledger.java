@@ -308,7 +308,7 @@ public final class Ledger implements Contracts {
 
   /** Why an intent's keys could not sign for its signers in the next cut, if so. */
   public Optional<String> lackOfAuthority(Intent intent) {
-    return engine().lackOfAuthority(intent);
+    return engine().lackOfAuthority(intent, checkpoint().timeMs());
   }
 
   /** As in {@link QueueLoad#bytesByLane}. */

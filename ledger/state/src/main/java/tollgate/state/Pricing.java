@@ -117,6 +117,11 @@ final class Pricing {
       demand = new ArrayList<>(demand);
       demand.add(new Amount(call.parties().payer(), deposit.tokens()));
     }
+    if (call.intent().isLimited()) {
+      demand =
+          Stream.concat(demand.stream(), Allowances.partsOf(call, deposit.tokens()).stream())
+              .toList();
+    }
     if (call.drawsAssets()) {
       Stream<Amount> parts = call.instance().assetDemand().stream().map(AssetDraws::partOf);
       demand = Stream.concat(demand.stream(), parts).toList();

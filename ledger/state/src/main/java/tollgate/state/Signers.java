@@ -9,7 +9,9 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Authority;
+import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
+import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Parties;
 import tollgate.protocol.Refusal;
@@ -20,12 +22,16 @@ import tollgate.state.store.Store;
 final class Signers {
   static final Gate CAN_CHANGE = Gate.since(8);
 
+  private record Stored(SignerRecord record, Owners owners) {}
+
+  private final long timeMs;
   private final Store store;
   private final boolean canChange;
   private final boolean hasAnyChanged;
-  private final Map<Hash, Optional<Owners>> byKey = new HashMap<>();
+  private final Map<Hash, Optional<Stored>> byKey = new HashMap<>();
 
-  Signers(Books books) {
+  Signers(Books books, long timeMs) {
+    this.timeMs = timeMs;
     this.store = books.store();
     this.canChange = books.has(CAN_CHANGE);
     this.hasAnyChanged =
@@ -48,7 +54,7 @@ final class Signers {
   /** As {@link Authority#lackIn}. */
   Optional<String> lackIn(Intent intent, Parties parties) {
     return hasAnyChanged || (canChange && intent.concernsOwners())
-        ? Authority.lackIn(intent, parties, this::ownersOf)
+        ? Authority.lackIn(intent, parties, timeMs, it -> find(it).map(Stored::owners))
         : Optional.empty();
   }
 
@@ -57,12 +63,31 @@ final class Signers {
     return new Refusal.NoRoom("a deployment that is not authorized by " + lack);
   }
 
-  private Optional<Owners> ownersOf(Hash address) {
+  boolean hasAnyChanged() {
+    return hasAnyChanged;
+  }
+
+  /** For a call that {@link #lackIn} has let through. */
+  LimitedKey limitedKeyOf(Call call) {
+    return find(call.caller())
+        .orElseThrow()
+        .owners()
+        .findLimited(call.intent().approversOf(0).getFirst().key())
+        .orElseThrow();
+  }
+
+  SignerRecord recordOf(Hash address) {
+    return find(address).orElseThrow().record();
+  }
+
+  private Optional<Stored> find(Hash address) {
     return byKey.computeIfAbsent(
         SignerRecord.keyOf(address), key -> ownersIn(store.get(RecordKind.SERVICES, key)));
   }
 
-  private static Optional<Owners> ownersIn(byte @Nullable [] record) {
-    return record == null ? Optional.empty() : Optional.of(Owners.in(SignerRecord.of(record)));
+  private static Optional<Stored> ownersIn(byte @Nullable [] record) {
+    return Optional.ofNullable(record)
+        .map(SignerRecord::of)
+        .map(it -> new Stored(it, Owners.in(it)));
   }
 }

@@ -314,17 +314,6 @@ class RotationTest {
   }
 
   private static CheckedCut.Entry signed(CheckedCut.Entry like, Intent intent) {
-    Deployment deployment =
-        Deployment.unsigned(intent)
-            .withProgram(like.authorized().deployment().programBytes().orElseThrow());
-    for (int user = 0; user < 18; user++) {
-      if (intent.keys().contains(key(user).publicKey())) {
-        deployment = deployment.signedBy(key(user));
-      }
-    }
-    return new CheckedCut.Entry(
-        Authorized.check(Deployment.read(deployment.toBytes()).orThrow(), intent.domain())
-            .orThrow(),
-        like.attached());
+    return Resigning.with(like, _ -> intent);
   }
 }

@@ -6,7 +6,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.SignerRecord;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.KeyLimits;
+import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.OwnersProof;
@@ -40,14 +44,72 @@ public record CertifiedOwners(OwnersProof proof, CertifiedCheckpoint certified) 
     Optional<Owners> owners = owners();
     return Shapes.withProof(
         Json.object(
-            "address", proof.address(),
-            "height", height(),
-            "version", owners.map(Owners::version).orElse(0L),
-            "threshold", owners.map(Owners::threshold).orElse(1),
-            "name", owners.map(it -> it.name().toText()),
+            "address",
+            proof.address(),
+            "height",
+            height(),
+            "version",
+            owners.map(Owners::version).orElse(0L),
+            "threshold",
+            owners.map(Owners::threshold).orElse(1),
+            "name",
+            owners.map(it -> it.name().toText()),
             "owners",
-                Json.each(owners.map(Owners::keys).orElse(List.of()), CertifiedOwners::toJson)),
+            Json.each(owners.map(Owners::keys).orElse(List.of()), CertifiedOwners::toJson),
+            "limited",
+            Json.each(owners.map(Owners::limited).orElse(List.of()), this::withUse)),
         this::encode);
+  }
+
+  /** What is left of a limited key's allowance, as of this height's time. */
+  public long left(LimitedKey key, Hash asset) {
+    return key.left(asset, SignerRecord.of(proof.record().array()), timeMs());
+  }
+
+  public long timeMs() {
+    return certified.checkpoint().timeMs();
+  }
+
+  private Object withUse(LimitedKey key) {
+    Map<String, @Nullable Object> json = toJson(key);
+    json.put("hasExpired", timeMs() > key.limits().untilMs());
+    json.put(
+        "allowances",
+        Json.each(
+            key.limits().allowances(),
+            it ->
+                Json.object(
+                    "asset",
+                    it.asset(),
+                    "amount",
+                    Long.toString(it.amount()),
+                    "left",
+                    Long.toString(left(key, it.asset())))));
+    return json;
+  }
+
+  /** Amounts are text, since they may pass 53 bits. */
+  public static Map<String, @Nullable Object> toJson(LimitedKey key) {
+    KeyLimits limits = key.limits();
+    return Json.object(
+        "key",
+        key.holder().key().toText(),
+        "serial",
+        key.holder().serial(),
+        "untilMs",
+        limits.untilMs(),
+        "periodMs",
+        limits.periodMs(),
+        "allowances",
+        Json.each(
+            limits.allowances(),
+            it -> Json.object("asset", it.asset(), "amount", Long.toString(it.amount()))),
+        "paysAnyone",
+        limits.paysAnyone(),
+        "payees",
+        limits.payees(),
+        "methods",
+        Json.each(limits.methods(), it -> Json.object("service", it.service(), "name", it.name())));
   }
 
   private static Object toJson(Owner owner) {

@@ -1,5 +1,9 @@
 package tollgate.kernel.service;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -9,11 +13,13 @@ import tollgate.codec.Hash;
  * Who signs for an address whose owners have been replaced, as the state holds it. It is never
  * removed, or the first key would return.
  *
- * @param depositor who paid for its first version, whose deposit stays for good
- * @param version how often the owners have been replaced
+ * @param version how often its keys have changed
  * @param owners in the protocol's encoding, which the calculus does not read
+ * @param meters one for each allowance of its limited keys
+ * @param deposits what has been put up for its largest version. They stay for good
  */
-public record SignerRecord(Hash address, Hash depositor, long version, Bytes owners) {
+public record SignerRecord(
+    Hash address, long version, Bytes owners, List<Meter> meters, List<Deposit> deposits) {
   /** The room for the most owners, so that replacing them never needs more. */
   public static final long UNITS = 2;
 
@@ -22,6 +28,23 @@ public record SignerRecord(Hash address, Hash depositor, long version, Bytes own
 
   /** The key of the number of such records. */
   public static final Hash COUNT_KEY = new Hash(FAMILY, 0, 0, 0);
+
+  public record Deposit(Hash depositor, long units) {
+    public static final int BYTES_MAX = Hash.BYTES + 2;
+  }
+
+  /** What has been used of an allowance in the period of its last use. */
+  public record Meter(Hash id, long periodMs, long period, long used) {
+    public static final int BYTES_MAX = Hash.BYTES + 3 * 9;
+
+    public long usedAt(long timeMs) {
+      return timeMs / periodMs == period ? used : 0;
+    }
+
+    public Meter plus(long amount, long timeMs) {
+      return new Meter(id, periodMs, timeMs / periodMs, usedAt(timeMs) + amount);
+    }
+  }
 
   public static Hash keyOf(Hash address) {
     Hash digest = new Encoder(48).text("signer").hash(address).digest();
@@ -32,15 +55,48 @@ public record SignerRecord(Hash address, Hash depositor, long version, Bytes own
     return Decoder.whole(
         record,
         in ->
-            new SignerRecord(in.hash(), in.hash(), in.nat(), Bytes.wrap(in.bytes(in.remaining()))));
+            new SignerRecord(
+                in.hash(),
+                in.nat(),
+                Bytes.wrap(in.bytes(in.remaining())),
+                in.list(in.remaining(), _ -> new Meter(in.hash(), in.nat(), in.nat(), in.nat())),
+                in.list(in.remaining(), _ -> new Deposit(in.hash(), in.nat()))));
   }
 
-  /** The units that writing this version adds to the state. */
-  public long addedUnits() {
-    return version == 1 ? UNITS : 0;
+  public long units() {
+    return deposits.stream().mapToLong(Deposit::units).sum();
+  }
+
+  public Optional<Meter> meter(Hash id) {
+    return meters.stream().filter(it -> it.id().equals(id)).findFirst();
+  }
+
+  public SignerRecord withMeters(UnaryOperator<Meter> change) {
+    return new SignerRecord(
+        address, version, owners, meters.stream().map(change).toList(), deposits);
+  }
+
+  /**
+   * This version in the place of the last. It keeps what was used, and pays only for its growth.
+   */
+  public SignerRecord after(SignerRecord last) {
+    List<Deposit> all = new ArrayList<>(last.deposits);
+    if (units() > last.units()) {
+      all.add(new Deposit(deposits.getFirst().depositor(), units() - last.units()));
+    }
+    return new SignerRecord(address, version, owners, meters, all)
+        .withMeters(it -> last.meter(it.id()).orElse(it));
   }
 
   public byte[] toBytes() {
-    return new Encoder().hash(address).hash(depositor).nat(version).bytes(owners.array()).toArray();
+    return new Encoder()
+        .hash(address)
+        .nat(version)
+        .bytes(owners.array())
+        .list(
+            meters,
+            (it, out) -> out.hash(it.id()).nat(it.periodMs()).nat(it.period()).nat(it.used()))
+        .list(deposits, (it, out) -> out.hash(it.depositor()).nat(it.units()))
+        .toArray();
   }
 }

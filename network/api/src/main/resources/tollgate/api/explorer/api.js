@@ -11,7 +11,17 @@
  * @typedef {{purse: string, asset: string, kind: string, amount: Tokens, counterparty?: string}} Item
  * @typedef {{name: string, isFreezable: boolean, service: Name, issuer: string, supply: Tokens, held: Tokens, height: number}} Asset
  * @typedef {{accounts: {asset: string, balance: Tokens, held: Tokens, isFrozen: boolean}[], more: boolean}} Accounts
- * @typedef {{threshold: number, owners: {key: string, serial: number}[]}} Owners
+ * @typedef {{threshold: number, owners: {key: string, serial: number}[], limited?: LimitedKey[]}} Owners
+ *
+ * @typedef {object} LimitedKey
+ * @property {string} key
+ * @property {number} untilMs
+ * @property {boolean} hasExpired
+ * @property {number} periodMs
+ * @property {{asset: string, amount: string, left: string}[]} allowances
+ * @property {boolean} paysAnyone
+ * @property {string[]} payees
+ * @property {{service: string, name: string}[]} methods
  *
  * @typedef {object} Receipt
  * @property {{payee: string, asset: string, amount: Tokens, text: string, emitter: string, payer?: string}[]} [references]

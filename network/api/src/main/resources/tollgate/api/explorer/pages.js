@@ -160,10 +160,38 @@ async function ownersCard(address) {
   const rows = found.owners.map(({ key, serial }) => [el("code", key), count(serial)]);
   return card(
     "Owners",
-    el("p.note", `Its keys have been replaced. Any ${found.threshold} of these sign for it now.`),
+    el("p.note", `Its keys have changed. Any ${found.threshold} of these sign for it now.`),
     el("p.note", "If one of them has itself been replaced, its own owners sign in its place."),
     table(["Key", "#Since change"], rows),
+    found.limited?.length
+      ? table(["Limited key", "Until", "Left in this period", "May"], found.limited.map(limitsOf))
+      : undefined,
   );
+}
+
+/** @param {import("./api.js").LimitedKey} key */
+function limitsOf(key) {
+  const left = key.allowances.map(({ asset, amount, left }) =>
+    el(
+      "div",
+      `${count(BigInt(left))} of ${count(BigInt(amount))} `,
+      /^0+$/.test(asset) ? "tokens" : hashLink("asset", asset),
+    ),
+  );
+  const may = [
+    ...(key.paysAnyone ? [el("div", "pay anyone")] : []),
+    ...key.payees.map((it) => el("div", "pay ", el("code", formatAddress(it)))),
+    ...key.methods.map((it) =>
+      el("div", `call ${it.name} of `, hashLink("deployment", it.service)),
+    ),
+  ];
+  const until = key.hasExpired ? "expired" : new Date(key.untilMs).toISOString();
+  return [
+    el("code", key.key),
+    until,
+    el("div", ...(key.hasExpired ? [] : left)),
+    el("div", ...may),
+  ];
 }
 
 /** @param {string} address */

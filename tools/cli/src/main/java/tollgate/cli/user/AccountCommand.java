@@ -3,11 +3,9 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +21,19 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.schema.CertifiedOwners;
 
 @Command(
     name = "account",
-    description = "Replaces the keys that sign for an address, and shows them.",
-    subcommands = {AccountCommand.Replace.class, AccountCommand.Show.class})
+    description = "Replaces, limits and shows the keys that sign for an address.",
+    subcommands = {
+      AccountCommand.Replace.class,
+      LimitedKeys.Allow.class,
+      LimitedKeys.Revoke.class,
+      AccountCommand.Show.class
+    })
 final class AccountCommand {
   @Command(
       name = "owners",
@@ -63,34 +67,40 @@ final class AccountCommand {
         description = "The account file to write for the new owners. It must not exist yet.")
     Path save;
 
+    @Option(
+        names = "--keep-limited",
+        description = "Keep its limited keys. Otherwise all are revoked.")
+    boolean keepsLimited;
+
     @Mixin Signing signing;
 
     @Override
     public int run(Console console) throws IOException {
-      if (Files.exists(save)
-          || !Files.isDirectory(save.toAbsolutePath().resolve("..").normalize())) {
-        throw Failure.usage("--save needs a file that does not exist yet, in a folder that does");
-      }
+      AccountFile.requireFree(save);
       List<PublicKey> next = new ArrayList<>();
       List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
       for (String owner : owners) {
         next.add(References.publicKey(owner));
       }
       try (Target target = signing.sending.open()) {
-        signing.keys = Stream.concat(Stream.of(from), signing.keys.stream()).toList();
-        Signing.Party party = signing.gather(Map.of());
+        Signing.Party party = signing.gatherAsOwners(from);
         Signatory account = party.keys().getFirst();
         // Offline, the file's word is safe: a change of another version cannot run.
-        boolean isOnline = signing.out == null || target.isInReach();
+        boolean isOnline = signing.out == null || keepsLimited || target.isInReach();
         Ownership ownership = new Ownership(target);
         Owners present =
             isOnline
                 ? ownership
                     .of(account.name())
-                    .filter(it -> it.version() > account.owners().version())
+                    .filter(it -> it.version() >= account.owners().version())
                     .orElse(account.owners())
                 : account.owners();
         Owners after = present.replacedBy(threshold, next);
+        if (keepsLimited) {
+          after = after.keepingLimitedOf(present);
+        } else if (!present.limited().isEmpty()) {
+          console.progress("This also revokes its limited keys. To keep them, add --keep-limited");
+        }
         Signatory successor = Signatory.of(after, References.signatories(atHand));
         if (isOnline) {
           successor = ownership.followed(successor);
@@ -128,7 +138,8 @@ final class AccountCommand {
     @Option(
         names = "--key",
         paramLabel = "KEY",
-        description = "With --save: an owner's key file or account file that is here.")
+        description =
+            "With --save: an owner's key file or account file that is here, or one limited key's.")
     List<String> keys = List.of();
 
     @Mixin Target target;
@@ -152,6 +163,7 @@ final class AccountCommand {
                         row(
                             "signed for",
                             "by the keys that its address comes from. No owners were replaced at this address"))));
+        lines.addAll(LimitedKeys.rows(found));
         lines.add(row("certified", "at height " + found.height() + ", and verified here"));
         if (save != null) {
           Owners owners =
@@ -160,22 +172,34 @@ final class AccountCommand {
                   .orElseThrow(
                       () ->
                           Failure.usage("its key file still serves, so it needs no account file"));
-          for (String key : keys) {
-            Signatory owner = References.signatory(key);
-            if (owners.find(owner.name()).isEmpty()) {
-              throw Failure.usage(key + " is no owner of that account");
-            }
-            if (owner.owners().version() == 0
-                && !owner.name().equals(owners.name())
-                && ownership.of(owner.name()).isPresent()) {
-              throw Failure.usage(key + " has been replaced. Give the account file of its owners");
-            }
+          PublicKey only = keys.size() == 1 ? References.publicKey(keys.getFirst()) : null;
+          if (only != null && owners.find(only).isEmpty() && owners.findLimited(only).isPresent()) {
+            AccountFile.createLimited(save, owners, keys.getFirst());
+          } else {
+            saveOwners(save, owners, ownership);
           }
-          AccountFile.create(save, owners, keys);
         }
         console.result(found.toJson(), String.join("\n", lines));
       }
       return OK;
+    }
+
+    private void saveOwners(Path file, Owners owners, Ownership ownership) throws IOException {
+      for (String key : keys) {
+        Signatory owner = References.signatory(key);
+        if (owners.find(owner.name()).isEmpty()) {
+          throw Failure.usage(key + " is no owner of that account");
+        }
+        if (owner.owners().version() == 0
+            && !owner.name().equals(owners.name())
+            && ownership
+                .of(owner.name())
+                .filter(it -> it.threshold() > 1 || !it.keys().contains(new Owner(owner.name(), 0)))
+                .isPresent()) {
+          throw Failure.usage(key + " has been replaced. Give the account file of its owners");
+        }
+      }
+      AccountFile.create(file, owners, keys);
     }
   }
 
@@ -191,7 +215,12 @@ final class AccountCommand {
   static List<String> rows(String title, Owners owners) {
     return Stream.concat(
             Stream.of(
-                row(title, "by any %d of these keys, and no other".formatted(owners.threshold()))),
+                row(
+                    title,
+                    "by any %d of these keys, and %s"
+                        .formatted(
+                            owners.threshold(),
+                            owners.limited().isEmpty() ? "no other" : "its limited keys"))),
             owners.keys().stream().map(it -> row("", it.key().toText())))
         .toList();
   }

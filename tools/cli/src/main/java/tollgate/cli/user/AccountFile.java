@@ -33,6 +33,27 @@ final class AccountFile {
    * relative to this one.
    */
   static void create(Path file, Owners owners, List<String> references) throws IOException {
+    create(file, owners, references, false);
+  }
+
+  /** For one of the account's limited keys. */
+  static void createLimited(Path file, Owners owners, String key) throws IOException {
+    create(
+        file,
+        Signatory.asSeenBy(References.publicKey(key), owners),
+        References.isPasted(key) ? List.of() : List.of(key),
+        true);
+  }
+
+  /** Checked before a change is sent, since its file is written afterwards. */
+  static void requireFree(Path file) {
+    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().resolve("..").normalize())) {
+      throw Failure.usage("--save needs a file that does not exist yet, in a folder that does");
+    }
+  }
+
+  private static void create(Path file, Owners owners, List<String> references, boolean isLimited)
+      throws IOException {
     Map<PublicKey, String> places = new HashMap<>();
     for (String reference : references) {
       Path folder = file.toAbsolutePath().resolve("..").normalize();
@@ -44,23 +65,31 @@ final class AccountFile {
     }
     Object json =
         Json.object(
-            "format", FORMAT,
-            "version", VERSION,
-            "payTo", TextForm.ADDRESS.format(owners.address()),
-            "name", owners.name(),
-            "changes", owners.version(),
-            "threshold", owners.threshold(),
+            "format",
+            FORMAT,
+            "version",
+            VERSION,
+            "payTo",
+            TextForm.ADDRESS.format(owners.address()),
+            "name",
+            owners.name(),
+            "changes",
+            owners.version(),
+            "limited",
+            isLimited,
+            "threshold",
+            owners.threshold(),
             "owners",
-                Json.each(
-                    owners.keys(),
-                    it ->
-                        Json.object(
-                            "publicKey",
-                            it.key(),
-                            "serial",
-                            it.serial(),
-                            "keyFile",
-                            places.get(it.key()))));
+            Json.each(
+                owners.keys(),
+                it ->
+                    Json.object(
+                        "publicKey",
+                        it.key(),
+                        "serial",
+                        it.serial(),
+                        "keyFile",
+                        places.get(it.key()))));
     TextFile.create(file, Json.toIndentedText(json));
   }
 
@@ -100,6 +129,8 @@ final class AccountFile {
                 : Signatory.of(KeyFile.read(found)));
       }
     }
-    return Signatory.of(owners, keys);
+    boolean isLimited =
+        JsonValue.read(file, json -> json.find("limited").map(JsonValue::bool).orElse(false));
+    return isLimited ? Signatory.of(owners, keys).asLimited() : Signatory.of(owners, keys);
   }
 }

@@ -36,6 +36,7 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Verdict;
 import tollgate.prover.Inspection;
 import tollgate.prover.flow.Lockups.Lockup;
+import tollgate.schema.CertifiedOwners;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
@@ -139,7 +140,9 @@ final class DeploymentFile {
                             "threshold",
                             it.threshold(),
                             "keys",
-                            it.keys().stream().map(Owner::key).toList())),
+                            it.keys().stream().map(Owner::key).toList(),
+                            "limited",
+                            it.limited().stream().map(CertifiedOwners::toJson).toList())),
             "ceiling",
             intent.ceiling().stream().boxed().findAny(),
             "canHold",
@@ -193,6 +196,7 @@ final class DeploymentFile {
                   + TextForm.ADDRESS.format(next.address())
                   + ", with all its purses and services"));
       lines.addAll(AccountCommand.rows("then signed", next));
+      next.limited().forEach(key -> lines.addAll(LimitedKeys.rows(key, _ -> "")));
     }
     lines.add(DepositQuote.describe(deposit, call));
     if (intent.ceiling().isPresent()) {

@@ -15,6 +15,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Code;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Refusal;
 import tollgate.runtime.DirectCall;
 import tollgate.schema.Status;
@@ -75,8 +76,7 @@ final class DepositQuote {
                   .get()
                   .tokensFor(DirectCall.depositUnits(call.instance(), call.intent().toBytes()))
               : need.deposit(tariff.get(), List.of(), _ -> true).tokens();
-      long forOwners =
-          call.intent().change().map(it -> it.toRecord(call.payer()).addedUnits()).orElse(0L);
+      long forOwners = call.intent().change().map(Owners::addedUnitsMax).orElse(0L);
       return Optional.of(tokens + forId + tariff.get().tokensFor(forOwners));
     }
     long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);

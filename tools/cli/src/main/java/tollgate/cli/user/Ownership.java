@@ -43,7 +43,8 @@ final class Ownership {
 
   /** The same account, with the present owners behind each of its replaced keys. */
   Signatory followed(Signatory account) throws IOException {
-    return followed(account.owners(), account, List.of());
+    Signatory whole = followed(account.owners(), account, List.of());
+    return account.isLimited() ? whole.asLimited() : whole;
   }
 
   private Signatory followed(Owners owners, Signatory root, List<PublicKey> above)

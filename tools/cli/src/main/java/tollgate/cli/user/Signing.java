@@ -101,6 +101,10 @@ final class Signing {
           .toList();
     }
 
+    boolean isLimited() {
+      return !keys.isEmpty() && keys.getFirst().isLimited();
+    }
+
     Hash caller() {
       return Purse.of(keys.isEmpty() ? coSigners.getFirst() : keys.getFirst().name()).address();
     }
@@ -140,6 +144,17 @@ final class Signing {
       keys = List.of(wallet);
     }
     return gather(Map.of("wallet", wallet));
+  }
+
+  /** For a change of an account's keys. */
+  Party gatherAsOwners(String account) throws IOException {
+    keys = Stream.concat(Stream.of(account), keys.stream()).toList();
+    Party party = gather(Map.of());
+    if (party.isLimited()) {
+      throw Failure.of(
+          "not-authorized", account + " is a limited key's, and only owners change keys");
+    }
+    return party;
   }
 
   Party gather(Map<String, String> namedPurses) throws IOException {
@@ -297,7 +312,10 @@ final class Signing {
       return new Window(fromMs, fromMs + Validity.lengthMs(validFor));
     }
     boolean isLong =
-        validFrom == null && party.awaitsSigners() && DepositQuote.areTaken(sending.target);
+        validFrom == null
+            && !party.isLimited()
+            && party.awaitsSigners()
+            && DepositQuote.areTaken(sending.target);
     return new Window(fromMs, fromMs + (isLong ? Validity.CO_SIGNING_MS : Window.BRIEF_MS_MAX));
   }
 }

@@ -77,7 +77,7 @@ final class TransferCommand implements Action {
         return signing.finish(signing.draft(payment, party).build(), party, console);
       }
       Draft draft =
-          money.equals(Movements.TOKEN)
+          money.equals(Movements.TOKEN) && !party.isLimited()
               ? signing.draft(Example.TRANSFER.program(), party)
               : signing.draft(ofAsset(), party).argument("money", Draft.asset(money));
       draft.argument("to", payee).argument("amount", tokens);

@@ -25,9 +25,17 @@ final class Validity {
   }
 
   static long lengthMs(String text) {
+    long lengthMs = lengthMs("--valid-for", text);
+    if (lengthMs > Window.LENGTH_MS_MAX) {
+      throw Failure.usage("a deployment is valid for 30 days at most");
+    }
+    return lengthMs;
+  }
+
+  static long lengthMs(String option, String text) {
     Matcher parts = LENGTH.matcher(text);
     if (!parts.matches()) {
-      throw Failure.usage("--valid-for takes minutes, hours or days, such as 90m, 12h or 3d");
+      throw Failure.usage(option + " takes minutes, hours or days, such as 90m, 12h or 3d");
     }
     long count = Long.parseLong(parts.group(1));
     Duration length =
@@ -36,9 +44,7 @@ final class Validity {
           case "h" -> Duration.ofHours(count);
           default -> Duration.ofDays(count);
         };
-    if (length.toMillis() > Window.LENGTH_MS_MAX) {
-      throw Failure.usage("a deployment is valid for 30 days at most");
-    }
+
     return length.toMillis();
   }
 }

@@ -126,6 +126,37 @@ class AccountsTest {
   }
 
   @Test
+  void aLimitedKeyPaysAndCallsOnlyWhatItMay() throws IOException {
+    must("deploy examples/services/registry.rho --key dev:51");
+    desk.awaitLaggards();
+    must(
+        "account allow dev:52 --from dev:50 --allowance 1000 --period 365d --payee dev:1 --method dev:51/carriers/register --save helper.account");
+    desk.awaitLaggards();
+    must("transfer 600 --to dev:1 --from helper.account");
+    must("call dev:51 carriers register --arg profile=Reefers --from helper.account");
+    assertThat(desk.run("transfer 600 --to dev:1 --from helper.account").out())
+        .contains("allowance");
+    assertThat(desk.run("transfer 1 --to dev:2 --from helper.account").out())
+        .contains("may not pay");
+    assertThat(
+            desk.run("account allow dev:53 --from helper.account --payee any --json").errorCode())
+        .isEqualTo("not-authorized");
+    must("transfer 2000 --to dev:2 --from dev:50");
+    assertThat(must("account show dev:50 --key dev:52 --save again.account").out())
+        .contains("limited key", "are left", "may call register");
+    must("transfer 1 --to dev:1 --from again.account");
+    assertThat(must("account allow dev:53 --from dev:50 --payee any --out wide.json").out())
+        .contains("may pay anyone");
+    must("account owners --from dev:50 --owner dev:54 --keep-limited --save kept.account");
+    desk.awaitLaggards();
+    must("transfer 1 --to dev:1 --from helper.account");
+    must("account revoke dev:52 --from kept.account");
+    desk.awaitLaggards();
+    assertThat(desk.run("transfer 1 --to dev:1 --json --from helper.account").out())
+        .contains("not-authorized");
+  }
+
+  @Test
   void ownersWhoAreElsewhereSignAFile() throws IOException {
     String far = DevelopmentPurses.key(12).publicKey().toText();
     must(

@@ -1,0 +1,19 @@
+package tollgate.runtime;
+
+import java.util.Map;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.SignerRecord;
+
+/** What a direct call does to its first signer's record. */
+public sealed interface KeyEffect {
+  /** {@code units} is the most by which the record can grow. */
+  record Change(SignerRecord next, long units) implements KeyEffect {}
+
+  /**
+   * A limited key has signed.
+   *
+   * @param draws what the call draws, by meter
+   * @param fuelMeter that of the token, if the account pays the fuel and the deposit. Or else zeros
+   */
+  record Use(Map<Hash, Long> draws, Hash fuelMeter) implements KeyEffect {}
+}

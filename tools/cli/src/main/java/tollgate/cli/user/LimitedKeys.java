@@ -1,0 +1,253 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.count;
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Published;
+import tollgate.client.Signatory;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.crypto.PublicKey;
+import tollgate.kernel.service.Signature;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.KeyLimits;
+import tollgate.protocol.LimitedKey;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Name;
+import tollgate.protocol.Owners;
+import tollgate.schema.CertifiedOwners;
+
+/** Adds, revokes and shows the keys that sign for an account within limits. */
+final class LimitedKeys {
+  private static final String ANYONE = "any";
+  private static final Pattern ALLOWANCE = Pattern.compile("(?:(.+)=)?(\\d{1,18})");
+  private static final Pattern METHOD = Pattern.compile("(.+)/([^/]+)/([^/]+)");
+
+  private LimitedKeys() {}
+
+  /**
+   * One change of one key. It starts from what the network holds, so the others stay as they are.
+   */
+  abstract static class Change implements Action {
+    @Parameters(paramLabel = "KEY", description = "A key file, dev:N or a public key.")
+    String key = "";
+
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "WHO",
+        description = "The account: its owners' account file, or its first key's file or dev:N.")
+    String from = "";
+
+    @Mixin Signing signing;
+
+    abstract Owners next(Owners present, PublicKey limited, Target target) throws IOException;
+
+    void onSent(Owners next, Console console) throws IOException {}
+
+    @Override
+    public int run(Console console) throws IOException {
+      try (Target target = signing.sending.open()) {
+        PublicKey limited = References.publicKey(key);
+        Signing.Party owners = signing.gatherAsOwners(from);
+        Owners known = owners.keys().getFirst().owners();
+        Owners present = new Ownership(target).of(known.name()).orElse(Owners.first(known.name()));
+        Owners next = next(present, limited, target);
+        Signing.Party party = owners.replacingOwners(new Signatory(next, List.of()));
+        int exitCode =
+            signing.finish(signing.draft(EmptyBlock.PROGRAM, party).build(), party, console);
+        if (exitCode == OK && !signing.sending.isDryRun) {
+          onSent(next, console);
+        }
+        return exitCode;
+      }
+    }
+  }
+
+  @Command(
+      name = "allow",
+      description =
+          "Lets a key sign for an account, within limits. What is not listed is not allowed.")
+  static final class Allow extends Change {
+    @Option(
+        names = {"--daily", "--allowance"},
+        paramLabel = "[ASSET=]N",
+        description =
+            "The most that it spends in a period. Repeat it for each asset. That of the token covers fuel and deposits too.")
+    List<String> allowances = List.of();
+
+    @Option(
+        names = "--period",
+        paramLabel = "DURATION",
+        description = "How often allowances start again. Default: 1d, at midnight UTC.")
+    String period = "1d";
+
+    @Option(
+        names = "--payee",
+        paramLabel = "ADDRESS",
+        description = "Whom it may pay. Repeat it, or say: any.")
+    List<String> payees = List.of();
+
+    @Option(
+        names = "--method",
+        paramLabel = "METHOD",
+        description = "What it may call, as PUBLISHER/LABEL/METHOD. Repeat it for each.")
+    List<String> methods = List.of();
+
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        description = "Such as 90m, 12h or 30d. Default: 90d.")
+    String lifetime = "90d";
+
+    @Option(
+        names = "--save",
+        paramLabel = "FILE",
+        description = "The account file to write for that key. It must not exist yet.")
+    @Nullable Path save;
+
+    @Override
+    Owners next(Owners present, PublicKey limited, Target target) throws IOException {
+      if (save != null) {
+        AccountFile.requireFree(save);
+      }
+      if (payees.isEmpty() && methods.isEmpty()) {
+        throw Failure.usage("say what the key may do, with --payee or --method");
+      }
+      if (present.find(limited).isPresent()) {
+        throw Failure.usage(key + " is an owner of that account, so no limit would bind it");
+      }
+      boolean paysAnyone = payees.equals(List.of(ANYONE));
+      List<Hash> addresses = new ArrayList<>();
+      for (String payee : paysAnyone ? List.<String>of() : payees) {
+        addresses.add(signing.recipients.address(payee));
+      }
+      long untilMs = System.currentTimeMillis() + Validity.lengthMs("--expires-in", lifetime);
+      return present.allowing(
+          limited,
+          new KeyLimits(
+              untilMs,
+              Validity.lengthMs("--period", period),
+              allowances(target),
+              paysAnyone,
+              addresses,
+              methods(target)));
+    }
+
+    private List<KeyLimits.Allowance> allowances(Target target) throws IOException {
+      List<KeyLimits.Allowance> all = new ArrayList<>();
+      for (String text : allowances) {
+        Matcher parts = ALLOWANCE.matcher(text);
+        if (!parts.matches()) {
+          throw Failure.usage(Shown.quoted(text) + " is no allowance. Expected: N, or ASSET=N");
+        }
+        Hash asset =
+            parts.group(1) == null ? Movements.TOKEN : AssetNames.idOf(parts.group(1), target);
+        all.add(new KeyLimits.Allowance(asset, Long.parseLong(parts.group(2))));
+      }
+      return all;
+    }
+
+    private List<KeyLimits.Method> methods(Target target) throws IOException {
+      List<KeyLimits.Method> all = new ArrayList<>();
+      for (String text : methods) {
+        Matcher parts = METHOD.matcher(text);
+        if (!parts.matches()) {
+          throw Failure.usage(
+              Shown.quoted(text) + " is no method. Expected: PUBLISHER/LABEL/METHOD");
+        }
+        Published found =
+            target
+                .session()
+                .published(new Name(References.address(parts.group(1)), parts.group(2)));
+        Signature method =
+            LiveService.member(
+                "method",
+                parts.group(3),
+                LiveService.declaredBy(found).published(),
+                Signature::name);
+        all.add(new KeyLimits.Method(found.deployment(), method.name()));
+      }
+      return all;
+    }
+
+    @Override
+    void onSent(Owners next, Console console) throws IOException {
+      rows(next.limited().getLast(), _ -> "").forEach(console::progress);
+      if (save != null) {
+        AccountFile.createLimited(save, next, key);
+        console.progress("Wrote " + save + ", for that key to use once the change has run");
+      }
+    }
+  }
+
+  @Command(name = "revoke", description = "Takes a limited key away from an account.")
+  static final class Revoke extends Change {
+    @Override
+    Owners next(Owners present, PublicKey limited, Target target) {
+      if (present.findLimited(limited).isEmpty()) {
+        throw Failure.usage(key + " is no limited key of that account");
+      }
+      return present.revoking(limited);
+    }
+  }
+
+  static List<String> rows(CertifiedOwners found) {
+    List<String> rows = new ArrayList<>();
+    for (LimitedKey key : found.owners().map(Owners::limited).orElse(List.of())) {
+      rows.addAll(
+          found.timeMs() > key.limits().untilMs()
+              ? List.of(row("expired key", key.holder().key().toText()))
+              : rows(key, asset -> ", of which " + count(found.left(key, asset)) + " are left"));
+    }
+    return rows;
+  }
+
+  static List<String> rows(LimitedKey key, Function<Hash, String> left) {
+    KeyLimits limits = key.limits();
+    String period =
+        Duration.ofMillis(limits.periodMs()).toString().substring(2).toLowerCase(Locale.ROOT);
+    List<String> rows =
+        new ArrayList<>(
+            List.of(
+                row("limited key", key.holder().key().toText()),
+                row("", "until " + Instant.ofEpochMilli(limits.untilMs()))));
+    for (KeyLimits.Allowance it : limits.allowances()) {
+      String what = it.asset().equals(Movements.TOKEN) ? "tokens" : "of asset " + it.asset();
+      rows.add(
+          row(
+              "",
+              "may spend %s %s in each %s%s"
+                  .formatted(count(it.amount()), what, period, left.apply(it.asset()))));
+    }
+    if (limits.paysAnyone()) {
+      rows.add(row("", "may pay anyone"));
+    }
+    limits.payees().forEach(it -> rows.add(row("", "may pay " + TextForm.ADDRESS.format(it))));
+    limits
+        .methods()
+        .forEach(
+            it ->
+                rows.add(
+                    row("", "may call " + Shown.name(it.name()) + " of service " + it.service())));
+    return rows;
+  }
+}
