@@ -57,6 +57,7 @@
 - [Backpressure from execution](backpressure.md)
 - [Binding finality](binding-finality.md)
 - [Counting services' work](metering-services.md)
+- [A table's work is counted by leaves](counting-leaves.md)
 
 ## Consensus and the network
 

@@ -48,20 +48,15 @@ public final class ServiceCut {
   /** Reading a service's label, charter and state, and writing the last. */
   private static final int SERVICE_TICKS = 600;
 
-  /** What each node of a large table that a cut visits costs more on a disk. */
-  private static final int COLD_NODE_TICKS = 3_000;
-
   /** Reading and writing a balance. */
   private static final int PURSE_TICKS = 300;
 
   /** A change in what is held, which may reach a record of its own. */
   private static final int HOLD_TICKS = 250;
 
-  /** Reading and writing an asset's record, an account, or a purse's list of accounts. */
-  private static final int ASSET_RECORD_TICKS = 600;
-
   final Services services;
   final AssetCut assets;
+  final StorageMeter storage;
   final long height;
   final long timeMs;
 
@@ -80,7 +75,6 @@ public final class ServiceCut {
   private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
-  private final HashIndex coldNodes = new HashIndex(0);
   private final HashIndex loaded = new HashIndex(16);
   private final Set<Hash> programs = new HashSet<>();
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
@@ -93,7 +87,6 @@ public final class ServiceCut {
   private long ticks;
   private long recordTicks;
   private long callSinceMs = Long.MAX_VALUE;
-  private long assetRecordTicks = ASSET_RECORD_TICKS;
 
   /** Whether some follow-up might have no room for what one more timer collects. */
   private boolean hasFullReceipt;
@@ -101,6 +94,7 @@ public final class ServiceCut {
   ServiceCut(Services services, long height, long timeMs, World world) {
     this.services = services;
     this.assets = new AssetCut(services.assets);
+    this.storage = new StorageMeter(services.edition);
     this.height = height;
     this.timeMs = timeMs;
     this.world = world;
@@ -225,16 +219,18 @@ public final class ServiceCut {
 
   /** The work so far, with that of storing its results. */
   public long ticks() {
-    return ticks
-        + recordTicks
-        + (long) COLD_NODE_TICKS * coldNodes.size()
-        + assetRecordTicks * assets.recordCount();
+    return ticks + recordTicks + storage.ticks(assets.recordCount());
   }
 
-  /** From now on, counts the rows of large tables as if they lay on a disk. */
-  public void countDisk() {
-    services.records.listNodesIn(coldNodes);
-    assetRecordTicks += COLD_NODE_TICKS;
+  /**
+   * From now on, counts the nodes of large tables.
+   *
+   * @param isCold whether they are likely to lie on a disk
+   * @param elapsedMs since the last cut
+   */
+  public void countStorage(boolean isCold, long fullTicks, long elapsedMs) {
+    services.records.listNodesIn(storage.nodes);
+    storage.start(isCold, fullTicks, elapsedMs);
   }
 
   /** What was paid to a purse so far, less what was taken from it. */

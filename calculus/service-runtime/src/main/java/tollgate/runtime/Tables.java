@@ -20,7 +20,7 @@ record Tables(Transaction transaction, Scope scope) {
     if (!scope.fits(table.value(), value)) {
       throw Scope.misfit("a row of " + table.name(), table.value(), value);
     }
-    transaction.work(Prices.rowTicks(key.size() + value.size()));
+    transaction.workOnRow(key.size() + value.size());
     scope.state().put(table, Layout.rowKey(term.table(), key), value);
   }
 
@@ -28,7 +28,7 @@ record Tables(Transaction transaction, Scope scope) {
     Service.Table table = table(term.table());
     byte[] place = scope.fits(table.key(), key) ? Layout.rowKey(term.table(), key) : null;
     Layout.Row row = place == null ? null : scope.state().row(place);
-    transaction.work(Prices.rowTicks(row == null ? 0 : key.size() + row.value().size()));
+    transaction.workOnRow(row == null ? 0 : key.size() + row.value().size());
     boolean takes = term.mode() == Term.Lookup.Mode.TAKE || term.mode() == Term.Lookup.Mode.REMOVE;
     Value taken = takes && place != null && row != null ? take(table, place, row) : null;
     return switch (term.mode()) {
@@ -52,7 +52,7 @@ record Tables(Transaction transaction, Scope scope) {
       Value key = Layout.keyOf(entry);
       Layout.Row row = Layout.Row.of(entry.value());
       transaction.step(pairs.isEmpty() ? 0 : Prices.ROW);
-      transaction.work(Prices.rowTicks(key.size() + row.value().size()));
+      transaction.workOnRow(key.size() + row.value().size());
       boolean takes = term.mode() == Term.Scan.Mode.TAKE_FIRST;
       pairs.add(
           Value.Items.tuple(key, takes ? take(table, entry.key(), row) : readable(table, row)));

@@ -82,6 +82,7 @@ final class Transaction {
   private long stepsSetAside;
   private long room;
   private long work;
+  private int rows;
 
   private List<Letter> letters = List.of();
 
@@ -126,6 +127,12 @@ final class Transaction {
     if (cut.recordTicks() - recordTicksBefore > RECORD_TICKS_MAX) {
       throw new Fault(Fault.Reason.WORK_LIMIT, "the call moves too many large records");
     }
+  }
+
+  /** Touches a table's row, whose key and value have this size. */
+  void workOnRow(long bytes) {
+    work(Prices.rowTicks(bytes));
+    rows++;
   }
 
   /** Has a service hold some of the payer's fuel and room. */
@@ -280,7 +287,7 @@ final class Transaction {
 
   /** Ends one that faulted with no trace but its work. */
   void abandon() {
-    cut.count(START_TICKS + work);
+    cut.count(ownTicks());
   }
 
   /** Gives the payer back what was not used. */
@@ -293,7 +300,7 @@ final class Transaction {
     accounts.settle(steps);
     cut.add(letters);
     long bytes = receiptBytes();
-    cut.count(START_TICKS + work + RECEIPT_BYTE_TICKS * bytes + ofLongOutput(bytes));
+    cut.count(ownTicks() + RECEIPT_BYTE_TICKS * bytes + ofLongOutput(bytes));
     Bill bill = phase == Progress.Phase.LATER ? Bill.NONE : accounts.bill(steps);
     List<Progress.Credit> credits = accounts.credits();
     return new Result(
@@ -319,6 +326,10 @@ final class Transaction {
     for (Hash asset : accounts.sendHome()) {
       setAside(0, Prices.HOME_ROOM, cut.services.assets.issue(asset).orElseThrow().issuer());
     }
+  }
+
+  private long ownTicks() {
+    return START_TICKS + work - cut.storage.shareOfRows(rows);
   }
 
   private long receiptBytes() {

@@ -164,7 +164,7 @@ final class CutRun {
       accepted += rulings.get(end) == Ruling.Plain.ACCEPT ? 1 : 0;
     }
     long priorTicks = Intake.ticksOf(order, accepted);
-    end = direct.run(order, rulings.subList(0, end), priorTicks);
+    end = direct.run(order, rulings.subList(0, end), priorTicks, cut.timeMs() - previous.timeMs());
     direct.store(workers);
     List<Ruling> kept = new ArrayList<>(rulings);
     WayOut wayOut = room.confirm(order, kept.subList(0, end));

@@ -132,11 +132,9 @@ final class DirectCalls implements Elsewhere {
    * Runs what is due, and accepted calls until the cut is full. Returns the position of the first
    * that it has no time for, or else the end of the order.
    */
-  int run(List<Candidate> order, List<Ruling> rulings, long priorTicks) {
+  int run(List<Candidate> order, List<Ruling> rulings, long priorTicks, long elapsedMs) {
     cut.expect(order.size());
-    if (isCold) {
-      cut.countDisk();
-    }
+    cut.countStorage(isCold, fullTicks, elapsedMs);
     cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
     ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
     long delayedTicksMax = (cut.ticks() + ticksMax) / 2;

@@ -262,7 +262,7 @@ class ServiceAbuseTest {
               - exchange.cut(story.block(1, "return big.probe(1)", big)).workTicks();
     }
 
-    assertThat(extraTicks[0]).isLessThan(1_000);
-    assertThat(extraTicks[1]).isGreaterThan(200_000);
+    assertThat(extraTicks[0]).as("800 for each leaf").isLessThan(100 * 800);
+    assertThat(extraTicks[1] - extraTicks[0]).isGreaterThan(200_000);
   }
 }

@@ -264,18 +264,18 @@ class ServiceCallsTest {
   void heavyCallsFillACutOnlyAfterTheLightOnesHaveRun() {
     Published filler = filler();
     List<CheckedCut.Entry> entries = new ArrayList<>();
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 400; i++) {
       entries.add(story.block(2, "filler.rewrite()", filler));
     }
     entries.add(story.block(1, "vault.put(1, \"a\", draw(wallet, 1))", vault));
     entries.add(exchange.transfer(3, 4, 1));
     Applied applied = exchange.cutOf(List.of(entries));
 
-    assertThat(entries.subList(100, 102)).map(exchange::fate).containsOnly("EXECUTED");
+    assertThat(entries.subList(400, 402)).map(exchange::fate).containsOnly("EXECUTED");
     long queued = applied.receipts().stream().filter(Receipt::isQueued).count();
     assertThat(queued).isPositive();
     assertThat(applied.workTicks()).isBetween(7_000_000L, 9_000_000L);
-    assertThat(story.read(filler, new Query.Cell("last"))).isEqualTo("" + 100 * (100 - queued));
+    assertThat(story.read(filler, new Query.Cell("last"))).isEqualTo("" + 100 * (400 - queued));
   }
 
   @Test

@@ -177,13 +177,11 @@ public final class OrderedMap {
 
   /** Returns a pointer to the new record. */
   private byte[] store(byte[] record) {
-    long serial = records.takeSerial();
-    records.put(Family.NODE.key(serial), record);
-    return new Encoder(10).nat(serial).toArray();
+    return new Encoder(10).nat(records.addNode(record)).toArray();
   }
 
   private byte[] valueIn(Node leaf, int index) {
-    return leaf.isApart(index) ? records.node(leaf.child(index)).bytes : leaf.value(index);
+    return leaf.isApart(index) ? records.value(leaf.child(index)) : leaf.value(index);
   }
 
   private void dropValue(Node node, int index) {

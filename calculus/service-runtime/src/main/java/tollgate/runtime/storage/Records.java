@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -54,7 +53,7 @@ public final class Records {
   /** Of the slots that may be evicted, which are those that are not pinned. */
   private long weight;
 
-  private @Nullable HashIndex visitedNodes;
+  private @Nullable NodeVisits visitedNodes;
   private final List<Slot> counted = new ArrayList<>();
   private @Nullable LongConsumer meter;
 
@@ -174,7 +173,7 @@ public final class Records {
   }
 
   /** Lists the nodes below maps' roots that are visited, in memory or not, until the cut ends. */
-  public void listNodesIn(HashIndex visited) {
+  public void listNodesIn(NodeVisits visited) {
     visitedNodes = visited;
   }
 
@@ -245,10 +244,30 @@ public final class Records {
 
   /** The slot of a node of some map, other than its root. */
   Slot node(Hash key) {
+    Slot slot = slot(key);
     if (visitedNodes != null) {
-      visitedNodes.number(key);
+      visitedNodes.addNode(key, slot.bytes);
     }
-    return slot(key);
+    return slot;
+  }
+
+  /** A value that lies apart from its leaf. */
+  byte[] value(Hash key) {
+    if (visitedNodes != null) {
+      visitedNodes.addValue(key);
+    }
+    return slot(key).bytes;
+  }
+
+  /** Stores a new node or value, and returns its serial. */
+  long addNode(byte[] record) {
+    long serial = takeSerial();
+    Hash key = Family.NODE.key(serial);
+    if (visitedNodes != null) {
+      visitedNodes.addNew(key);
+    }
+    put(key, record);
+    return serial;
   }
 
   Slot again(Slot kept) {

@@ -1,0 +1,37 @@
+# A table's work is counted by leaves, and the disk by the second
+
+**Problem.** Bursts of calls to a few services with large tables failed at 3,500 a second on one core. A call took 37 µs, and on a ledger over 256 MiB the meter counted 15,600 ticks, which stand for 156 µs. So 320 calls filled a cut. Under strain cuts come less often, to save CPU, and that lowered the rate further: 320 calls each 150 ms are 2,100 a second.
+
+The workload is an order book with a million rows in each of three tables, 751 MiB by deposits. A third of the calls place an order, a third cancel one and a third pay. They touch 4.7 rows and 1.9 leaves each, mostly at random.
+
+| Of the 15,600 ticks | | True cost |
+|---|---|---|
+| Rows, at 1,000 each | 4,900 | 1 to 3 µs for a row, and about 7 for writing its leaf once |
+| Leaves and branches, at 3,000 each | 9,000 | Nothing if cached. 15 µs from the system's page cache, and more from a disk |
+| The rest | 1,700 | |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count cache misses | A restarted validator would compute other results |
+| Lower the price of a cold leaf | A hostile cut could then wait for the disk without a bound by the second |
+| Let the whole limit of a cut follow its elapsed time | Every kind of hostile cut gets longer, the dearest too, and a slower pace no longer relieves a short core |
+| **Count a leaf once, and a wide branch as a quarter** | Chosen. By itself: 11,400 ticks, and 447 calls in a cut |
+| **Let only the disk's part follow the elapsed time, up to three cuts' worth** | Chosen. With the first: 1,182 calls in a cut of 150 ms |
+
+So the meter allows about 8,000 such calls a second at any pace from 50 to 150 ms. A routine's declared work is unchanged, since stored programs carry it. A row in a leaf of its own counts what it did, and the reads that a second allows are no more than at the quickest pace before. A node that a split makes now counts as well.
+
+## What a hostile cut takes
+
+These are one thread's CPU for full cuts of calls that each touch 100 rows, at the median of 6 to 10 cuts on a busy host. Cold cuts start with empty caches, and read a file that is in the page cache. A real disk was not measured.
+
+| ms for a cut | Warm: rules 7 | Rules 8 | Cold: rules 7 | Rules 8, after 50 ms | After 150 ms |
+|---|---|---|---|---|---|
+| Reads at random | 29 | 41 | 17 | 20 | 44 |
+| Writes at random | 50 | 69 | 23 | 24 | 62 |
+| Writes of 900 bytes | 37 | 41 | 25 | 21 | 49 |
+| Inserts at random | 42 | 60 | 23 | 31 | 54 |
+| Writes of the same four rows | 31 | 55 | 11 | 21 | |
+
+Such cuts did get longer: an attacker can always do what honest callers may. They were far cheaper than their ticks, and are now about 10 ns a tick like the rest. The dearest known cuts are of plain programs, at 100 ms warm and up to 220 cold, and nothing changed for those.
