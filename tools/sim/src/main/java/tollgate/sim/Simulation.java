@@ -183,7 +183,9 @@ public final class Simulation {
     List<Testimony> witnesses = testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS);
     if (scenario.traffic() == Traffic.CLUB) {
       List<Receipt> history =
-          witnesses.getFirst().cuts(0).stream().flatMap(it -> it.receipts().stream()).toList();
+          witnesses.getFirst().cuts(0, Integer.MAX_VALUE).stream()
+              .flatMap(it -> it.receipts().stream())
+              .toList();
       tell("the club paid rightly for " + club.check(history) + " calls");
     }
     loads.forEach((plan, clients) -> audit(plan, clients, startMs, witnesses));

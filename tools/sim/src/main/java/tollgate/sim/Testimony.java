@@ -126,8 +126,8 @@ final class Testimony implements Witness {
   }
 
   @Override
-  public List<Cut> cuts(long fromHeight) {
-    return cuts.subList((int) fromHeight, cuts.size());
+  public List<Cut> cuts(long fromHeight, int countMax) {
+    return cuts.subList((int) fromHeight, (int) Math.min(cuts.size(), fromHeight + countMax));
   }
 
   @Override

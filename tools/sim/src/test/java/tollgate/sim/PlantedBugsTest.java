@@ -273,7 +273,7 @@ class PlantedBugsTest {
   void aFollowerThatKeepsForwardingToOneWhoSwallows() throws Exception {
     plant(FEED + "Forwarder.java", "() -> grudges.putLast(source, loop.nowMicros())", "() -> {}");
     assertThatThrownBy(
-            () -> runStory("FollowersTest", "aSourceThatSwallowsDeploymentsIsPassedOver"))
+            () -> runStory("FollowersTest", "aSourceThatSwallowsDeploymentsIsPassedOver", true))
         .hasRootCauseMessage("no progress: waited in vain until a validator answered");
   }
 
@@ -325,12 +325,13 @@ class PlantedBugsTest {
     assertThatThrownBy(() -> runStory(test, story)).hasCauseInstanceOf(AssertionError.class);
   }
 
-  private void runStory(String test, String story) throws ReflectiveOperationException {
+  private void runStory(String test, String story, Object... parameters)
+      throws ReflectiveOperationException {
     Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);
-    Constructor<?> constructor = stories.getDeclaredConstructor();
+    Constructor<?> constructor = stories.getDeclaredConstructors()[0];
     Method method = stories.getDeclaredMethod(story);
     AccessibleObject.setAccessible(new AccessibleObject[] {constructor, method}, true);
-    Object instance = constructor.newInstance();
+    Object instance = constructor.newInstance(parameters);
     method.invoke(instance);
   }
 

@@ -43,8 +43,8 @@ public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
   }
 
   @Override
-  public List<Cut> cuts(long fromHeight) throws IOException {
-    Cuts cuts = await(api.cuts(fromHeight, Cuts.HEIGHTS_MAX));
+  public List<Cut> cuts(long fromHeight, int countMax) throws IOException {
+    Cuts cuts = await(api.cuts(fromHeight, Math.min(countMax, Cuts.HEIGHTS_MAX)));
     return IntStream.range(0, cuts.receipts().size())
         .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
         .toList();

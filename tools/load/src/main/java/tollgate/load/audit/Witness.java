@@ -20,7 +20,7 @@ public interface Witness {
   Checkpoint checkpoint(long height) throws IOException;
 
   /** Consecutive cuts from a height on: at least one, if it has that height. */
-  List<Cut> cuts(long fromHeight) throws IOException;
+  List<Cut> cuts(long fromHeight, int countMax) throws IOException;
 
   /** A deployment's final receipt. */
   Optional<Receipt> receipt(Hash id) throws IOException;

@@ -104,7 +104,11 @@ class AuditTest {
 
   @Test
   void oneValidatorLacksOrHidesAReceipt() throws IOException {
-    assertThat(broken(RECORD, TRUE, TRUE.replacing(TRANSFER))).containsOnly(Promise.SAVED);
+    // A page that lacks a receipt does not verify, so it is never replayed.
+    Witness lacking =
+        answering(
+            TRUE.replacing(TRANSFER), "cuts", () -> raise(new IOException("it has no such page")));
+    assertThat(broken(RECORD, TRUE, lacking)).containsOnly(Promise.SAVED);
     assertThat(broken(RECORD, TRUE, answering("receipt", Optional::empty)))
         .containsOnly(Promise.SAVED);
   }
@@ -400,12 +404,16 @@ class AuditTest {
 
   /** A true witness but for one of its methods. */
   private static Witness answering(String method, Callable<Object> instead) {
+    return answering(TRUE, method, instead);
+  }
+
+  private static Witness answering(Witness usual, String method, Callable<Object> instead) {
     return (Witness)
         Proxy.newProxyInstance(
             Witness.class.getClassLoader(),
             new Class<?>[] {Witness.class},
             (_, called, arguments) ->
-                called.getName().equals(method) ? instead.call() : called.invoke(TRUE, arguments));
+                called.getName().equals(method) ? instead.call() : called.invoke(usual, arguments));
   }
 
   private static Object raise(IOException exception) throws IOException {

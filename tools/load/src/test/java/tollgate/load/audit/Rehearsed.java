@@ -159,8 +159,8 @@ record Rehearsed(
   }
 
   @Override
-  public List<Cut> cuts(long fromHeight) {
-    return cuts.stream().skip(fromHeight).limit(64).toList();
+  public List<Cut> cuts(long fromHeight, int countMax) {
+    return cuts.stream().skip(fromHeight).limit(Math.min(20, countMax)).toList();
   }
 
   @Override
