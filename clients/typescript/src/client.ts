@@ -12,7 +12,7 @@ import { type Control, verifyOwners } from "./account.js";
 import { Batcher, type Kind } from "./batch.js";
 import type { Bindings } from "./bindings.js";
 import { checkHash, Decoder, demand, Encoder, type Hash } from "./codec.js";
-import { Committee } from "./committee.js";
+import { Committee, rulesOf } from "./committee.js";
 import type { Data } from "./data.js";
 import { isLack } from "./denials.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
@@ -54,6 +54,7 @@ import {
 import type { Cut } from "./proved-cuts.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
 import { Roster } from "./roster.js";
+import { digestOf, RULES_OF_ALL, verifyRows } from "./row-proof.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
 import {
   forCells,
@@ -74,6 +75,7 @@ import { toAddress } from "./text.js";
 import { bind, type Service } from "./typed-service.js";
 import { Waits } from "./waits.js";
 
+const ROWS_USUAL = 50;
 const ROWS_MAX = 1000;
 const HOLDS_MAX = 3;
 const HOLD_WAIT_MS = 10_000;
@@ -546,13 +548,30 @@ export class Client {
     return this.#query(service, forCells, when);
   }
 
-  /** A page of a service's table, in the order of its keys. */
+  /** A page of a service's table, in the order of its keys. It is proved, with its end. */
   async rows(service: Name, table: string, query: RowsQuery = {}): Promise<ServiceAnswer<Row[]>> {
-    return this.#query(
-      service,
-      forRows(table, query),
-      whenOf(query, (query.after ?? null) === null),
-    );
+    const { under = [], limit = ROWS_USUAL } = query;
+    const after = query.after ?? undefined;
+    const [when, question] = [whenOf(query, after === undefined), forRows(table, query)];
+    const name = { publisher: toAddress(service.publisher), label: service.label };
+    const asked = digestOf({ service: name, table, under, after, limit });
+    const request = {
+      path: `${pathOf(service)}/rows?${parametersOf(when)}`,
+      body: new TextEncoder().encode(JSON.stringify(question.body)),
+    };
+    const found = await this.#proved(async (peer, signal): Promise<ServiceAnswer<Row[]>> => {
+      const page = verifyRows(await peer.fetch(request, signal), this.#committee);
+      const { height, deployment, value, more, proof } = page;
+      demand(digestOf(page) === asked && admits(when, height), "other rows were asked for");
+      if (typeof when === "number") demandRecent("page of rows", page.timeMs);
+      return { height, deployment, value, more, proofs: [proof] };
+    }).catch(async (thrown: unknown) => {
+      // Only a checkpoint shows that validators may be old, so no liar can do without a proof.
+      const isOld = thrown instanceof ApiError && thrown.code === "no-such-path";
+      if (!isOld || rulesOf(await this.#present.confirm()) >= RULES_OF_ALL) throw thrown;
+      return this.#query(service, question, when);
+    });
+    return ofPin(service, found);
   }
 
   /** All the rows of a table, or those whose keys begin with some fields, as of one height. */
@@ -569,15 +588,18 @@ export class Client {
         first.height,
       );
     }
-    const rows = [...first.value];
-    for (let page = first; page.more; rows.push(...page.value)) {
+    const [rows, pages] = [[...first.value], [first]];
+    for (let page = first; page.more; rows.push(...page.value), pages.push(page)) {
       page = await this.rows(service, table, {
         ...query,
         limit: ROWS_MAX,
         after: rows.at(-1)?.[0],
       });
     }
-    return { ...first, value: rows, more: false };
+    const { height, deployment } = first;
+    const isProved = pages.every((it) => it.proofs !== undefined);
+    const proofs = isProved && { proofs: pages.flatMap((it) => it.proofs ?? []) };
+    return { height, deployment, value: rows, more: false, ...proofs };
   }
 
   /**

@@ -17,6 +17,12 @@ const RULES_MARK = toHex(new TextEncoder().encode("tollgate rules"));
 const { G2 } = bls12_381;
 
 /** The result of all cuts up to a height. Validators sign its hash. */
+/** The version of the rules that a checkpoint ran under. */
+export function rulesOf({ pairingHash }: Checkpoint): number {
+  const version = pairingHash.slice(RULES_MARK.length, RULES_MARK.length + 4);
+  return pairingHash.startsWith(RULES_MARK) ? parseInt(version, 16) : 3;
+}
+
 export interface Checkpoint {
   readonly hash: Hash;
   readonly height: number;

@@ -46,6 +46,7 @@ export {
   verifyReceipt,
 } from "./proofs.js";
 export type { Cut } from "./proved-cuts.js";
+export { type ProvedRows, verifyRows } from "./row-proof.js";
 export { hasEarlier, type Run } from "./run.js";
 export type { Row, RowsQuery, ServiceAnswer } from "./service.js";
 export type { ContractState, Field, StateQuery } from "./state.js";

@@ -4,7 +4,7 @@ import type { PageHeight } from "./heights.js";
 import type { Json } from "./json.js";
 import { readValue, toJson } from "./state.js";
 
-/** What a service says. It has no proof. A stack is its count, and a number past 64 bits is 32 bytes. */
+/** What a service says. A stack is its count, and a number past 64 bits is 32 bytes. */
 export interface ServiceAnswer<T> {
   readonly height: number;
   /** The service that has the name at that height. */
@@ -12,6 +12,11 @@ export interface ServiceAnswer<T> {
   readonly value: T;
   /** Whether a table has further rows. */
   readonly more: boolean;
+  /**
+   * For rows, the verified proof of each page, for `verifyRows`. A view or a cell has none. Nor have
+   * rows while the network has validators of release 0.7.0.
+   */
+  readonly proofs?: readonly Uint8Array[];
 }
 
 export type Row = readonly [key: Data, value: Data];

@@ -125,6 +125,7 @@ export function bind<B extends Bindings>(
       toData(key, under, "key");
       const page = await rows({
         under,
+        limit: 1,
         ...(typeof when === "object" ? when : { minHeight: when }),
       });
       return { ...page, value: page.value[0]?.row };

@@ -1,7 +1,14 @@
 // Sums over pages, on four real validators, with writes between the pages.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Purse, type Row, SigningKey } from "../src/index.js";
+import {
+  Committee,
+  Purse,
+  type Row,
+  type RowsQuery,
+  SigningKey,
+  verifyRows,
+} from "../src/index.js";
 import { Devnet } from "./devnet.js";
 import { clientOf, onlyAt, saying, sending } from "./stand-ins.js";
 
@@ -20,7 +27,7 @@ const source = `service "book" ends never {
   }
   method move(a: Nat, b: Nat) { rows.put(a, (rows.get(a) else 0) - 1); rows.put(b, (rows.get(b) else 0) + 1) }
 }`;
-const { id } = await net.deploy(await net.build("book", net.write("book.rho", source)), {
+await net.deploy(await net.build("book", net.write("book.rho", source)), {
   signers,
 });
 
@@ -74,10 +81,43 @@ test("a cursor stays at the height of its first page", async () => {
   assert.deepEqual([rest.height, rest.messages.length], [first.height, 2]);
 });
 
+async function proofOf(query: RowsQuery): Promise<Uint8Array> {
+  const [proof] = (await net.client.rows(book, "rows", query)).proofs ?? [];
+  assert.ok(proof);
+  return proof;
+}
+
+test("no liar can pass off another range, or do without a proof", async (t) => {
+  const absence = await proofOf({ under: [5000n] });
+  const { value, more, under } = verifyRows(absence, new Committee(net.network));
+  assert.deepEqual([value, more, under], [[], false, [5000n]]);
+  for (const lie of [sending(absence), saying(404, "no-such-path")]) {
+    const liar = onlyAt(/rows$/, lie);
+    const { client } = await clientOf(net.network, t, [liar, liar, liar, liar]);
+    await assert.rejects(client.rows(book, "rows", { under: [7n] }));
+    const one = await clientOf(net.network, t, [liar]);
+    assert.deepEqual((await one.client.rows(book, "rows", { under: [7n] })).value, [[7n, 100n]]);
+  }
+});
+
+test("a row from before an upgrade is blank in its new columns", async () => {
+  const sourceOf = (columns: string, values: string) => `purse owner
+    service "grown" ends never upgradable<16> by owner after 0 {
+      table t: Nat -> (a: Nat, b: Nat${columns})
+      on start { t.put(1, (2, 3${values})) }
+    }`;
+  await net.deploy(await net.build("grown", net.write("grown.rho", sourceOf("", ""))), { signers });
+  const wide = sourceOf(", c: String<4>, d: Option<Address>", ', "x", none');
+  await net.run("upgrade", "dev:0", "grown", net.write("wide.rho", wide));
+  await move();
+  await move();
+  const { value } = await net.client.rows({ publisher, label: "grown" }, "t");
+  assert.deepEqual(value, [[1n, { tuple: [2n, 3n, "", []] }]]);
+});
+
 test("no other height passes for the one that was asked for", async (t) => {
   await assert.rejects(net.client.rows(book, "rows", { height: 0 }), { reason: "height-gone" });
-  const newest = JSON.stringify({ height: 9, deployment: id, value: [], more: false });
-  const old = onlyAt(/query$/, sending(newest));
+  const old = onlyAt(/rows$/, sending(await proofOf({})));
   const { client } = await clientOf(net.network, t, [old, old, old, old]);
   await assert.rejects(client.rows(book, "rows", { height: 8 }), { reason: "height-gone" });
 });

@@ -253,9 +253,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * A service's answer, as enough validators give it, with a height as for {@link #state}. If a
-   * view aborts, the problem has that as its reason, and the service's text. A table's later pages
-   * are for {@link #rows} or {@link #hold}.
+   * A service's rows, proved, or its view or cells as enough validators give them, with a height as
+   * for {@link #state}. If a view aborts, the problem has that as its reason, and the service's
+   * text. A table's later pages are for {@link #rows} or {@link #hold}.
    */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
     requireFirstPage(!(query instanceof ServiceQuery.Rows rows && rows.after().isPresent()));

@@ -13,6 +13,8 @@ import tollgate.protocol.Name;
 import tollgate.schema.Asset;
 import tollgate.schema.AssetBalances;
 import tollgate.schema.ContractState;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.RowProof;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 
@@ -33,6 +35,35 @@ public final class Pages {
 
   /** See {@link Client#query}. */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query) {
+    return query instanceof ServiceQuery.Rows rows
+        ? page(service, rows).thenApply(RowPage::answer)
+        : borneOut(service, query);
+  }
+
+  /** A page of a table, with the proof that has been checked. */
+  public CompletableFuture<RowPage> page(Name service, ServiceQuery.Rows query) {
+    return client
+        .proved(0, validator -> validator.rows(service, query, heights))
+        .exceptionallyCompose(
+            thrown ->
+                ApiException.problemOf(thrown).code() == ErrorCode.NO_SUCH_PATH
+                    ? fromOldValidators(service, query, thrown)
+                    : CompletableFuture.failedFuture(thrown));
+  }
+
+  /** Only a certified checkpoint shows that there may be any, so no liar can do without a proof. */
+  private CompletableFuture<RowPage> fromOldValidators(
+      Name service, ServiceQuery.Rows query, Throwable refusal) {
+    return client
+        .proved(0, ValidatorApi::fresh)
+        .thenCompose(
+            now ->
+                now.rules() < RowProof.RULES_OF_ALL
+                    ? borneOut(service, query).thenApply(it -> new RowPage(it, Optional.empty()))
+                    : CompletableFuture.failedFuture(refusal));
+  }
+
+  private CompletableFuture<ServiceAnswer> borneOut(Name service, ServiceQuery query) {
     return client.readUntil(
         validator -> validator.query(service, query, heights),
         Agreement.dated(

@@ -49,6 +49,7 @@ import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Particulars;
 import tollgate.schema.Problem;
+import tollgate.schema.RowProof;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.schema.Status;
@@ -507,6 +508,25 @@ public final class ValidatorApi {
     return json(Call.post(target, Json.toBytes(query.toJson())))
         .thenApply(ServiceAnswer::fromJson)
         .thenApply(answer -> believe(answer, heights.admit(answer.height())));
+  }
+
+  /** A page of a table, proved. Unless its height was chosen, it is recent. */
+  CompletableFuture<RowPage> rows(Name service, ServiceQuery.Rows query, Heights heights) {
+    String target = Subject.name(service).path() + "/rows?" + heights.parameters();
+    return certified(
+        binary(Call.post(target, Json.toBytes(query.toJson())), 0, RowProof::decode),
+        claim -> {
+          believe(
+              claim,
+              claim.service().equals(service)
+                  && claim.query().equals(query)
+                  && heights.admit(claim.height()));
+          CertifiedCheckpoint certified = verified(claim.certified());
+          if (!heights.isExact()) {
+            recent(certified.checkpoint(), "page of rows");
+          }
+          return RowPage.of(new RowProof(service, query, claim.records(), certified));
+        });
   }
 
   /** Has it hold a height, and says which. */

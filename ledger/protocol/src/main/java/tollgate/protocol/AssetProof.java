@@ -2,6 +2,7 @@ package tollgate.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -15,8 +16,6 @@ import tollgate.kernel.service.AssetAccount;
  */
 public record AssetProof(
     AssetAccount account, List<BalanceProof.Branch> branches, List<Entry> leaf) {
-  /** The store's number for the records of services. */
-  private static final int RECORD_KIND = 6;
 
   /** A record's key in the tree, and the hash of its blob. */
   public record Entry(Hash key, Hash blob) {
@@ -34,7 +33,7 @@ public record AssetProof(
   }
 
   public static Hash treeKey(Hash recordKey) {
-    return withName(recordKey, new Encoder()).digest();
+    return RecordProof.treeKey(recordKey, 0);
   }
 
   public static AssetProof decode(Decoder in) {
@@ -65,22 +64,8 @@ public record AssetProof(
       List<BalanceProof.Branch> branches,
       List<Entry> leaf,
       Hash stateRoot) {
-    Hash key = treeKey(recordKey);
-    boolean isInLeaf =
-        record == null
-            ? leaf.stream().noneMatch(entry -> entry.key().equals(key))
-            : leaf.contains(
-                new Entry(
-                    key, withName(recordKey, new Encoder().bool(false)).raw(record).digest()));
-    Encoder out = new Encoder(1024).u8(StateTree.LEAF_TAG);
-    leaf.forEach(entry -> entry.encode(out));
-    Hash leafHash = leaf.isEmpty() ? Hash.ZERO : out.digest();
-    return isInLeaf
-        && StateTree.rootAbove(leafHash, StateTree.RECORDS, key, branches).equals(stateRoot);
-  }
-
-  /** As the store names the first piece of a record. Its blob says that no other follows. */
-  private static Encoder withName(Hash recordKey, Encoder out) {
-    return out.u8(RECORD_KIND).hash(recordKey).fixed64(0);
+    Bytes value = record == null ? Bytes.EMPTY : Bytes.wrap(record);
+    return new RecordProof(recordKey, value, List.of(new RecordProof.Way(branches, leaf)))
+        .isIn(stateRoot);
   }
 }

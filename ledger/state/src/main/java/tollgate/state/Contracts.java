@@ -9,6 +9,7 @@ import tollgate.protocol.AssetProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
 import tollgate.protocol.OwnersProof;
+import tollgate.protocol.RecordProof;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.asset.Issue;
@@ -42,4 +43,7 @@ public interface Contracts {
 
   /** Who signs for an address. */
   OwnersProof proveOwners(Hash address);
+
+  /** One of the services' records, or its absence. */
+  RecordProof proveRecord(Hash key);
 }

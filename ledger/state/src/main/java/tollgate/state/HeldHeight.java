@@ -12,6 +12,7 @@ import tollgate.protocol.AssetProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
 import tollgate.protocol.OwnersProof;
+import tollgate.protocol.RecordProof;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.Services;
@@ -94,6 +95,11 @@ final class HeldHeight implements Contracts {
   @Override
   public OwnersProof proveOwners(Hash address) {
     return view.proveOwners(address);
+  }
+
+  @Override
+  public RecordProof proveRecord(Hash key) {
+    return view.proveRecord(key);
   }
 
   /** Lets go of the programs and records that reads have loaded. */

@@ -30,6 +30,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.OwnersProof;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.RecordProof;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
 import tollgate.runtime.Query;
@@ -262,6 +263,13 @@ public final class Ledger implements Contracts {
   public OwnersProof proveOwners(Hash address) {
     try (LedgerView view = view()) {
       return view.proveOwners(address);
+    }
+  }
+
+  @Override
+  public RecordProof proveRecord(Hash key) {
+    try (LedgerView view = view()) {
+      return view.proveRecord(key);
     }
   }
 

@@ -6,6 +6,7 @@ import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.OwnersProof;
+import tollgate.protocol.RecordProof;
 import tollgate.state.store.NodeLog;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.StoreView;
@@ -47,6 +48,10 @@ public final class LedgerView implements AutoCloseable {
 
   public OwnersProof proveOwners(Hash address) {
     return store.proveOwners(address);
+  }
+
+  public RecordProof proveRecord(Hash key) {
+    return store.proveRecord(key);
   }
 
   /** What a {@link Restorer} starts from. It and the chunks are the same bytes everywhere. */

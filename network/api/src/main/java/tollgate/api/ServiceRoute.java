@@ -2,19 +2,23 @@ package tollgate.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
+import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.protocol.Name;
+import tollgate.protocol.RecordProof;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
+import tollgate.schema.RowProof;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.state.Contracts;
@@ -30,6 +34,11 @@ final class ServiceRoute {
   /** Of heap, for each byte that a value weighs. */
   private static final long VALUE_BYTES_PER_BYTE = 4;
 
+  private static final long WAY_BYTES = 2 << 10;
+
+  private record Proved(
+      ServiceQuery.Rows query, List<RecordProof> records, Reply.@Nullable Failure failure) {}
+
   private final LedgerReads reads;
 
   ServiceRoute(LedgerReads reads) {
@@ -38,6 +47,57 @@ final class ServiceRoute {
 
   void addTo(Router router) {
     router.post("/v1/names/{publisher}/{label}/query", this::query).takingHeight();
+    router.post("/v1/names/{publisher}/{label}/rows", this::rows).takingHeight();
+  }
+
+  private void rows(Request request, Exchange exchange) {
+    Name name = LedgerRoutes.name(request);
+    long queryBytes = (long) Weights.DECODED_BYTES_PER_BYTE * exchange.body().length;
+    reads.<Proved>readContracts(
+        request,
+        exchange,
+        new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
+        () -> {
+          if (!(ServiceQuery.fromJson(JsonValue.parse(exchange.body()))
+              instanceof ServiceQuery.Rows query)) {
+            throw new MalformedException(
+                "only rows have a proof: give {table, under, after, limit}");
+          }
+          // A long page waits with the views, so that it holds up no balance.
+          return query.limit() > ServiceQuery.Rows.USUAL
+              ? (CodeQuery<Contracts, Proved>) ledger -> prove(ledger, name, query)
+              : ledger -> prove(ledger, name, query);
+        },
+        reading -> {
+          Proved found = reading.value();
+          if (found.failure() != null) {
+            fail(found.failure(), exchange);
+            return;
+          }
+          RowProof proof = new RowProof(name, found.query(), found.records(), reading.certified());
+          long bytes =
+              found.records().stream().mapToLong(it -> WAY_BYTES + it.value().length()).sum();
+          Weight weight = Weight.of(bytes, VALUE_BYTES_PER_BYTE * bytes);
+          Replies.reply(request, exchange, weight, proof::encode, proof::toJson);
+        });
+  }
+
+  /** The service itself says why a query has no page. */
+  private static Proved prove(Contracts ledger, Name name, ServiceQuery.Rows query) {
+    long timeMs = ledger.checkpoint().timeMs();
+    try {
+      return new Proved(query, RowProof.gather(name, query, timeMs, ledger::proveRecord), null);
+    } catch (MalformedException unfit) {
+      Reply.Failure failure =
+          ask(ledger, name, query) instanceof Reply.Failure it ? it : Reply.Failure.NO_SERVICE;
+      return new Proved(query, List.of(), failure);
+    }
+  }
+
+  private static void fail(Reply.Failure failure, Exchange exchange) {
+    ErrorCode code =
+        failure.equals(Reply.Failure.NO_SERVICE) ? ErrorCode.UNKNOWN : ErrorCode.BAD_REQUEST;
+    exchange.fail(new Problem(code, failure.code(), failure.message()));
   }
 
   private void query(Request request, Exchange exchange) {
@@ -91,11 +151,7 @@ final class ServiceRoute {
 
   private static void reply(Reading<Reply> reading, Exchange exchange) {
     switch (reading.value()) {
-      case Reply.Failure it -> {
-        ErrorCode code =
-            it.equals(Reply.Failure.NO_SERVICE) ? ErrorCode.UNKNOWN : ErrorCode.BAD_REQUEST;
-        exchange.fail(new Problem(code, it.code(), it.message()));
-      }
+      case Reply.Failure it -> fail(it, exchange);
       case Reply.Answer it -> {
         long height = reading.certified().checkpoint().height();
         long bytes = VALUE_BYTES_PER_BYTE * it.value().weightBytes();

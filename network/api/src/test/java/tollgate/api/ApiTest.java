@@ -251,6 +251,19 @@ class ApiTest {
     assertThat(api.post(path + "/query?height=" + held, cells).json().get("height").nat())
         .isEqualTo(held);
     assertThat(api.post(path + "/query?height=0", cells).error()).isEqualTo("410 height-gone");
+    assertThat(
+            api.post(path + "/rows?height=" + held, json("{'table': 'lengths', 'after': 'a'}"))
+                .json()
+                .get("rows")
+                .plain())
+        .isEqualTo(json("[['ab', {'int': '2'}]]"));
+    assertThat(api.post(path + "/rows", json("{'table': 'nope'}")).error())
+        .isEqualTo("400 no-member");
+    assertThat(api.post(path + "/rows", json("{'table': 'lengths', 'after': true}")).error())
+        .isEqualTo("400 wrong-type");
+    assertThat(api.post(path + "2/rows", json("{'table': 'lengths'}")).error())
+        .isEqualTo("404 no-contract");
+    assertThat(api.post(path + "/rows", cells).error()).isEqualTo("400 bad-request");
     assertThat(api.get(path + "/state").error()).isEqualTo("400 is-service");
     assertThat(api.get(path).json().get("program").get("service").get("cells").plain())
         .isEqualTo(json("[{'name': 'note', 'type': 'String<8>'}]"));

@@ -6,7 +6,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 
 /**
- * The answer to a {@link ServiceQuery}. It has no proof.
+ * The answer to a {@link ServiceQuery}.
  *
  * @param deployment the service that has the name at that height
  * @param value with its count in place of each stack

@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.protocol.RecordProof;
 
 /**
  * Names one piece of a record. Records are stored in pieces so that a full leaf of them fits in a
  * chunk. A piece's blob is: whether more follow, this name, and the bytes.
  */
 record Part(RecordKind kind, Hash key, int number) {
-  static final int PAYLOAD_BYTES_MAX = 32 * 1024;
+  static final int PAYLOAD_BYTES_MAX = RecordProof.PIECE_BYTES;
   static final int HEADER_BYTES = 2 + Hash.BYTES + Long.BYTES;
 
   private static final RecordKind[] KINDS = RecordKind.values();

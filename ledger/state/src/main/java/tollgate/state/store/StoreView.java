@@ -14,6 +14,7 @@ import tollgate.kernel.service.SignerRecord;
 import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.OwnersProof;
+import tollgate.protocol.RecordProof;
 import tollgate.protocol.StateTree;
 
 /**
@@ -72,6 +73,18 @@ public final class StoreView implements AutoCloseable {
     List<AssetProof.Entry> leaf = new ArrayList<>();
     List<BalanceProof.Branch> way = wayToRecord(AssetProof.treeKey(key), leaf);
     return new OwnersProof(address, record == null ? Bytes.EMPTY : Bytes.wrap(record), way, leaf);
+  }
+
+  /** One of the services' records, or its absence. */
+  public RecordProof proveRecord(Hash key) {
+    byte[] record = get(RecordKind.SERVICES, key);
+    Bytes value = record == null ? Bytes.EMPTY : Bytes.wrap(record);
+    List<RecordProof.Way> ways = new ArrayList<>();
+    for (int piece = 0; piece < RecordProof.piecesOf(value); piece++) {
+      List<AssetProof.Entry> leaf = new ArrayList<>();
+      ways.add(new RecordProof.Way(wayToRecord(RecordProof.treeKey(key, piece), leaf), leaf));
+    }
+    return new RecordProof(key, value, ways);
   }
 
   private List<BalanceProof.Branch> wayToRecord(Hash treeKey, List<AssetProof.Entry> leaf) {

@@ -5,7 +5,6 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.language.TypedArguments;
-import tollgate.client.PageCursor;
+import tollgate.client.RowPage;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Field;
@@ -28,6 +26,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
 import tollgate.schema.DataJson;
 import tollgate.schema.Json;
+import tollgate.schema.RowProof;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.schema.Terms;
@@ -68,36 +67,36 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
         LiveService.member("table", name, service.declared().tables(), Service.Table::name);
     Optional<Data> after =
         paging.place().map(it -> Decoder.whole(Bytes.fromHex(it).array(), Data::read));
-    ServiceQuery query = new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit);
-    ServiceAnswer answer =
-        service.checked(
-            Session.await(
-                paging.read(
-                    service.session().client(),
-                    it -> it.query(service.name(), query),
-                    ServiceAnswer::more)));
-    StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
-    List<List<Data>> rows = answer.value().children().stream().map(Data::children).toList();
-    Function<Type, String> assetOf = assetNames();
-    for (List<Data> row : rows) {
-      lines.add(
-          "  "
-              + Shown.of(row.getFirst(), table.key())
-              + " -> "
-              + Shown.of(row.getLast(), table.value(), assetOf));
-    }
-    Optional<String> next =
-        answer.more()
-            ? Optional.of(cursorAt(answer.height(), rows.getLast().getFirst()))
-            : Optional.empty();
-    next.ifPresent(it -> lines.add(StateCommand.MORE + it));
+    var query = new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit);
+    RowPage page =
+        Session.await(
+            paging.read(
+                service.session().client(),
+                it -> it.page(service.name(), query),
+                it -> it.answer().more()));
+    ServiceAnswer answer = service.checked(page.answer());
+    List<Data> rows = answer.value().children();
+    Optional<String> next = RowsText.cursorAfter(rows, answer.more(), answer.height());
+    String heading =
+        page.proof().isPresent()
+            ? RowsText.heading(answer.deployment(), answer.height()) + ", proved and verified here"
+            : StateCommand.heading(answer.deployment(), answer.height()).toString();
+    Service.Table proved = page.proof().map(it -> it.read().table()).orElse(table);
+    Map<String, @Nullable Object> json =
+        page.proof()
+            .map(RowProof::toJson)
+            .orElseGet(
+                () ->
+                    Json.object(
+                        "height", answer.height(),
+                        "deployment", answer.deployment(),
+                        "rows", Json.each(rows, row -> Json.each(row.children(), DataJson::of))));
+    json.put("cursor", next);
     console.result(
-        Json.object(
-            "height", answer.height(),
-            "deployment", answer.deployment(),
-            "rows", Json.each(rows, row -> Json.each(row, DataJson::of)),
-            "cursor", next),
-        lines.toString());
+        json,
+        heading
+            + RowsText.lines(rows, proved, assetNames())
+            + next.map(it -> "\n" + StateCommand.MORE + it).orElse(""));
   }
 
   /** Each is looked up once. */
@@ -124,11 +123,5 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
       fields.add(TypedArguments.read(types.get(fields.size()), text, names));
     }
     return fields;
-  }
-
-  private static String cursorAt(long height, Data key) {
-    Encoder out = new Encoder();
-    key.write(out);
-    return new PageCursor(height, HexFormat.of().formatHex(out.toArray())).toString();
   }
 }

@@ -34,12 +34,13 @@ import tollgate.schema.Balances;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Particulars;
+import tollgate.schema.RowProof;
 import tollgate.schema.Shapes;
 
 @Command(
     name = "verify",
     description =
-        "Checks a saved receipt, history, balance or checkpoint against a network file. Offline.")
+        "Checks a saved receipt, history, balance, page of rows or checkpoint against a network file. Offline.")
 final class VerifyCommand implements Action {
   /** A file that release 0.3.0 saved has none of these. */
   private static final Set<String> ADDED_FIELDS =
@@ -201,7 +202,7 @@ final class VerifyCommand implements Action {
                 () ->
                     Failure.of(
                         "not-certified",
-                        "the file has no proof. Save a receipt or a balance with --json"));
+                        "the file has no proof. Save a receipt, a balance or a page of rows with --json"));
     byte[] bytes = field.base64();
     try {
       return claimOf(saved, bytes, committee);
@@ -223,6 +224,18 @@ final class VerifyCommand implements Action {
           claim.holds(),
           signers.addTo(claim.json(), proof.receipt()),
           claim.text() + (signers.byId().isEmpty() ? "" : signers.rows(proof.receipt())));
+    }
+    if (saved.find("rows").isPresent()) {
+      RowProof proof = Decoder.whole(bytes, RowProof::decode);
+      if (!proof.certified().isValid(committee)) {
+        return new Claim(false, Json.object(), "");
+      }
+      RowProof.Page page = proof.read();
+      Map<String, @Nullable Object> json = proof.toJson();
+      if (saved.find("cursor").isPresent()) {
+        json.put("cursor", RowsText.cursorAfter(page.rows(), page.more(), proof.height()));
+      }
+      return new Claim(true, json, RowsText.of(proof, page));
     }
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);

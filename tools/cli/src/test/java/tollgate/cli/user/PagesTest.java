@@ -30,6 +30,7 @@ import tollgate.launch.Lease;
 import tollgate.protocol.Name;
 import tollgate.schema.ContractState;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
@@ -103,6 +104,68 @@ class PagesTest {
   }
 
   @Test
+  void aRowItsAbsenceAndARangeVerifyOfflineAndNoForgeryDoes() throws IOException {
+    String table = "state dev:0 book --table rows --min-height " + height;
+    String range = Json.toText(run(table + " --limit 3"));
+    String absence = Json.toText(run(table + " --key 5000"));
+    assertThat(verify(range).out()).contains("the first rows", "2 -> 100");
+    assertThat(verify(Json.toText(run(table + " --key 7"))).out())
+        .contains("under key 7", "7 -> 100");
+    assertThat(verify(absence).out()).contains("all rows under key 5000", "no rows");
+
+    for (String forged :
+        List.of(
+            range.replace("[{\"int\":\"1\"},{\"int\":\"100\"}],", ""),
+            range.replace("\"more\":true", "\"more\":false"),
+            range.replace("\"book\"", "\"other\""),
+            absence.replace("\"5000\"", "\"7\""))) {
+      assertThat(forged).isNotIn(range, absence);
+      assertThat(verify(forged).exitCode()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void noLiarCanPassOffAnotherRangeOrDoWithoutAProof() throws IOException {
+    byte[] shorter = run("state dev:0 book --table rows --key 5000").get("proof").base64();
+    for (StandIns.Reply lie :
+        List.of(
+            new StandIns.Reply(200, shorter),
+            StandIns.Reply.of(new Problem(ErrorCode.NO_SUCH_PATH, "release 0.7.0")))) {
+      StandIns.Answers answers = (_, path) -> Optional.of(lie).filter(_ -> path.endsWith("/rows"));
+      try (StandIns standIns = new StandIns(network, answers);
+          Client client = Client.open(standIns.network)) {
+        assertThatThrownBy(() -> client.query(book, FIRST_ROW, 0).join())
+            .hasCauseInstanceOf(ApiException.class);
+      }
+    }
+  }
+
+  @Test
+  void aRowFromBeforeAnUpgradeIsProvedWithBlankNewColumns() throws IOException {
+    String source =
+        """
+        purse owner
+        service "grown" ends never upgradable<16> by owner after 0 {
+          table t: Nat -> (a: Nat, b: Nat%s)
+          on start { t.put(1, (2, 3%s)) }
+        }""";
+    Files.writeString(folder.resolve("narrow.rho"), source.formatted("", ""));
+    Files.writeString(
+        folder.resolve("wide.rho"), source.formatted(", c: String<4>, d: Bool", ", \"x\", true"));
+    write("deploy narrow.rho --key dev:0");
+    desk.awaitLaggards();
+    write("upgrade dev:0 grown wide.rho --key dev:0");
+    move();
+    assertThat(verify(Json.toText(run("state dev:0 grown --table t --min-height " + height))).out())
+        .contains("1 -> (2, 3, \"\", false)");
+  }
+
+  private static Call verify(String text) throws IOException {
+    Files.writeString(folder.resolve("saved.json"), text);
+    return desk.run("verify saved.json");
+  }
+
+  @Test
   void soDoThoseOfAPlainContract() throws IOException {
     Files.writeString(
         folder.resolve("queue.rho"),
@@ -128,7 +191,7 @@ class PagesTest {
     AtomicInteger pages = new AtomicInteger();
     StandIns.Answers answers =
         (validator, path) -> {
-          if (path.endsWith("/query") && validator == 3) {
+          if (path.endsWith("/rows")) {
             pages.incrementAndGet();
             move();
           }
