@@ -25,7 +25,7 @@ public record Reference(
   /** The text of a reference. */
   public static final int TEXT_BYTES_MAX = 140;
 
-  private static final Data TAG = new Data.Text("reference");
+  static final Data TAG = new Data.Text("reference");
   private static final String START = "(\"reference\",";
 
   private record Group(Hash payee, Hash asset, Hash emitter) {}

@@ -7,12 +7,14 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
 
 /**
  * Whether a limited key may sign a call's program. A block can import an allowed service and still
- * pay a thief, so only two shapes pass: payments to arguments, and one call of a method. With no
- * payment beside it, what that call returns can only go home to the caller.
+ * pay a thief, so only two shapes pass: payments to arguments, with any references to them, and one
+ * call of a method. With no payment beside it, what that call returns can only go home to the
+ * caller.
  */
 public final class Remit {
   private final Call call;
@@ -69,16 +71,29 @@ public final class Remit {
   }
 
   private boolean isAllowed(Term.Apply apply) {
-    List<Data> arguments = call.instance().arguments();
+    List<Term> operands = apply.operands();
     return switch (apply.op()) {
       case MOVE, COUNT, TUPLE -> true;
-      case DEPOSIT ->
-          apply.operands().getLast() instanceof Term.Input(int index)
-              && index < arguments.size()
-              && arguments.get(index) instanceof Data.Blob address
-              && address.size() == Hash.BYTES
-              && payees.add(Hash.read(address.value().array(), 0));
+      case DEPOSIT -> addsPayee(operands.getLast());
+      case EMIT -> isReference(operands.getLast()) && addsPayee(operands.getFirst());
       default -> false;
     };
+  }
+
+  /** Any other event could pass for the account's word. */
+  private static boolean isReference(Term value) {
+    return value instanceof Term.Apply tuple
+        && tuple.op() == Primitive.TUPLE
+        && !tuple.operands().isEmpty()
+        && tuple.operands().getFirst().equals(new Term.Literal(Reference.TAG));
+  }
+
+  private boolean addsPayee(Term payee) {
+    List<Data> arguments = call.instance().arguments();
+    return payee instanceof Term.Input(int index)
+        && index < arguments.size()
+        && arguments.get(index) instanceof Data.Blob address
+        && address.size() == Hash.BYTES
+        && payees.add(Hash.read(address.value().array(), 0));
   }
 }

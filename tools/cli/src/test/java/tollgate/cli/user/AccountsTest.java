@@ -145,6 +145,15 @@ class AccountsTest {
     assertThat(must("account show dev:50 --key dev:52 --save again.account").out())
         .contains("limited key", "are left", "may call register");
     must("transfer 1 --to dev:1 --from again.account");
+    must("transfer 1 --to dev:1 --from again.account --reference INV-7");
+    Files.writeString(
+        folder.resolve("says.rho"),
+        """
+        param to: Address
+        purse wallet
+        atomic { deposit(draw(wallet, 1), to); emit(to, ("approved", 7)) }""");
+    assertThat(desk.run("deploy says.rho --key again.account --arg to=dev:1").out())
+        .contains("just pays its arguments");
     assertThat(must("account allow dev:53 --from dev:50 --payee any --out wide.json").out())
         .contains("may pay anyone");
     must("account owners --from dev:50 --owner dev:54 --keep-limited --save kept.account");
