@@ -100,7 +100,11 @@ public final class Decoder {
   }
 
   public long fixed64() {
-    return ByteBuffer.wrap(buffer).getLong(take(Long.BYTES));
+    long value = 0;
+    for (int at = take(Long.BYTES); at < position; at++) {
+      value = value << Byte.SIZE | (buffer[at] & 0xFF);
+    }
+    return value;
   }
 
   public Hash hash() {

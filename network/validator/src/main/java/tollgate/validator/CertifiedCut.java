@@ -7,7 +7,6 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.execution.Entry;
 import tollgate.validator.history.CutRecord;
 
 /** A height that has just been certified, as subscribers see it. */
@@ -29,9 +28,11 @@ public record CertifiedCut(
   static List<LaneUse> lanesOf(List<CheckedBlock> blocks) {
     Map<Integer, LaneUse> byLane = new TreeMap<>();
     for (CheckedBlock block : blocks) {
-      long bytes = block.entries().stream().mapToLong(Entry::bytes).sum();
+      CheckedBlock.Contents contents = block.contents();
       byLane.merge(
-          block.lane(), new LaneUse(block.lane(), 1, block.entries().size(), bytes), LaneUse::plus);
+          block.lane(),
+          new LaneUse(block.lane(), 1, contents.count(), contents.bytes()),
+          LaneUse::plus);
     }
     return List.copyOf(byLane.values());
   }

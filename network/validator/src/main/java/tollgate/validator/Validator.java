@@ -644,7 +644,7 @@ public final class Validator implements Network.Receiver {
             || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {
       keeper.oldCertificates.seek(height);
     }
-    certifier.onExecuted(cut);
+    certifier.onExecuted(cut.withoutEntries());
     serveShort();
   }
 

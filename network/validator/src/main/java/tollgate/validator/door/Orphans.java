@@ -87,7 +87,7 @@ final class Orphans {
   }
 
   void onExecuted(Executed cut, Lane.Place place) {
-    cut.blocks().forEach(block -> block.entries().forEach(this::keepProgram));
+    cut.blocks().forEach(block -> block.contents().programs().forEach(this::keepProgram));
     Set<Hash> crowdedOut =
         cut.applied().dropped().stream()
             .filter(this::mayRunLater)
@@ -168,9 +168,8 @@ final class Orphans {
             && programs.containsKey(dropped.entry().deployment().programHash()));
   }
 
-  private void keepProgram(Entry entry) {
-    VerifiedProgram program = entry.attached();
-    if (program == null || isInLedger(program.hash())) {
+  private void keepProgram(VerifiedProgram program) {
+    if (isInLedger(program.hash())) {
       return;
     }
     Bytes code = Bytes.wrap(program.bytes());

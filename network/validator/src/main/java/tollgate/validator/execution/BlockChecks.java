@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
@@ -24,6 +25,7 @@ import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.state.Ledger;
+import tollgate.validator.execution.CheckedBlock.Contents;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.rules.SwitchCertificate;
@@ -34,10 +36,10 @@ public final class BlockChecks {
   private static final int OWN_ENTRIES_MAX = Payload.ENTRIES_MAX;
 
   // A block that is not final waits this long for others, unless there are enough to fill the
-  // vectors' lanes twice. See journal/key-tables.md.
+  // vectors' lanes eight times. See journal/key-tables.md.
   private static final long GATHER_MICROS = 10_000;
-  private static final int GATHER_BLOCKS = 2 * Signatures.GROUP;
-  private static final int GATHER_BYTES = 5 << 10;
+  private static final int GATHER_BLOCKS = 8 * Signatures.GROUP;
+  private static final int GATHER_BYTES = 20 << 10;
 
   /** A block's check, begun or not. */
   static final class Check {
@@ -67,6 +69,7 @@ public final class BlockChecks {
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
   private Signers signers;
+  private long earlyBytes;
   private boolean isChecking;
   private boolean isGathering;
   private boolean isHeld;
@@ -93,6 +96,7 @@ public final class BlockChecks {
     notYetFinal.clear();
     urgent.clear();
     early.clear();
+    earlyBytes = 0;
   }
 
   /** Spares a second check of a payload whose entries our own door has checked. */
@@ -110,9 +114,10 @@ public final class BlockChecks {
     notYetFinal.put(block, check);
     List<Entry> vouched = own.remove(block.id().hash());
     if (vouched != null) {
-      check.result = new CheckedBlock(block.lane(), vouched, 0);
+      check.result = new CheckedBlock(block.lane(), vouched, 0, Bytes.wrap(block.payload()));
     } else {
       early.add(check);
+      earlyBytes += block.payload().length;
       checkSoon();
     }
   }
@@ -142,7 +147,16 @@ public final class BlockChecks {
   }
 
   public void onDropped(Block block) {
-    early.remove(notYetFinal.remove(block));
+    Check check = notYetFinal.remove(block);
+    if (check != null) {
+      removeEarly(check);
+    }
+  }
+
+  private boolean removeEarly(Check check) {
+    boolean wasThere = check.result == null && early.remove(check);
+    earlyBytes -= wasThere ? check.block.payload().length : 0;
+    return wasThere;
   }
 
   /** The checks of a final cut's blocks. */
@@ -151,7 +165,7 @@ public final class BlockChecks {
     for (Block block : blocks) {
       Check known = notYetFinal.remove(block);
       Check check = known == null ? new Check(block, loop.nowMicros()) : known;
-      if (known == null || early.remove(check)) {
+      if (known == null || removeEarly(check)) {
         urgent.add(check);
       }
       checks.add(check);
@@ -193,7 +207,7 @@ public final class BlockChecks {
   private boolean isDue() {
     return !urgent.isEmpty()
         || early.size() >= GATHER_BLOCKS
-        || early.stream().mapToInt(check -> check.block.payload().length).sum() >= GATHER_BYTES
+        || earlyBytes >= GATHER_BYTES
         || (!early.isEmpty() && gatherMicrosLeft() == 0);
   }
 
@@ -202,7 +216,8 @@ public final class BlockChecks {
   }
 
   private void checkNext() {
-    SequencedSet<Check> queue = urgent.isEmpty() ? early : urgent;
+    boolean isEarly = urgent.isEmpty();
+    SequencedSet<Check> queue = isEarly ? early : urgent;
     isChecking = isDue() && !isHeld;
     if (!isChecking) {
       checkSoon();
@@ -213,6 +228,7 @@ public final class BlockChecks {
       Check check = queue.removeFirst();
       batch.add(check);
       bytes += check.block.payload().length;
+      earlyBytes -= isEarly ? check.block.payload().length : 0;
     }
     List<Block> blocks = batch.stream().map(check -> check.block).toList();
     long pastMs = executedTimeMs.getAsLong();
@@ -256,7 +272,8 @@ public final class BlockChecks {
     }
     SwitchCertificate valid =
         SwitchCertificate.check(block.payload(), signers.committee()).orElse(null);
-    return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid, null);
+    return new CheckedBlock(
+        block.lane(), List.of(), Contents.NONE, valid == null ? 1 : 0, valid, null);
   }
 
   private static CheckedBlock checkChange(Block block, Signers signers) {
@@ -264,7 +281,12 @@ public final class BlockChecks {
       ApprovedChange change = ApprovedChange.fromPayload(block.payload());
       Lineup next = change.verified(signers.committee(), signers.handovers());
       return new CheckedBlock(
-          block.lane(), List.of(), 0, null, new CheckedBlock.Change(next, change.rulesMin()));
+          block.lane(),
+          List.of(),
+          Contents.NONE,
+          0,
+          null,
+          new CheckedBlock.Change(next, change.rulesMin()));
     } catch (MalformedException _) {
       return new CheckedBlock(block.lane(), List.of(), 1);
     }

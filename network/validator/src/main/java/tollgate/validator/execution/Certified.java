@@ -32,11 +32,7 @@ public record Certified(List<Executed> cuts, Votes votes) {
     for (Executed cut : cuts) {
       cut.applied().receipts().forEach(receipt -> ran.add(receipt.program()));
       for (CheckedBlock block : cut.blocks()) {
-        for (Entry entry : block.entries()) {
-          if (entry.attached() != null) {
-            attached.put(entry.attached().hash(), entry.attached());
-          }
-        }
+        block.contents().programs().forEach(it -> attached.put(it.hash(), it));
       }
     }
     return ran.stream()

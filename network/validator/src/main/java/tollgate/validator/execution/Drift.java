@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
@@ -43,6 +44,12 @@ public record Drift(Votes certified, List<Executed> suspects) {
     disk.syncNames();
   }
 
+  private static List<byte[]> entriesOf(CheckedBlock.Contents contents) {
+    return contents.count() == 0
+        ? List.of()
+        : Decoder.whole(contents.payload().array(), Payload::decode);
+  }
+
   private String report() {
     HexFormat hex = HexFormat.of();
     StringBuilder text = new StringBuilder(summary());
@@ -51,9 +58,8 @@ public record Drift(Votes certified, List<Executed> suspects) {
     for (Executed cut : suspects.subList(0, Math.min(suspects.size(), CUTS_SHOWN_MAX))) {
       text.append("\n\ncomputed ").append(cut.checkpoint());
       for (CheckedBlock block : cut.blocks()) {
-        for (Entry entry : block.entries()) {
-          text.append("\nlane ").append(block.lane()).append(' ');
-          text.append(hex.formatHex(entry.authorized().deployment().toBytes()));
+        for (byte[] entry : entriesOf(block.contents())) {
+          text.append("\nlane ").append(block.lane()).append(' ').append(hex.formatHex(entry));
         }
       }
       cut.applied().receipts().forEach(receipt -> text.append('\n').append(receipt));

@@ -130,7 +130,9 @@ public final class Verdicts {
           valid.add(entry);
         }
       }
-      checked.add(new CheckedBlock(blocks.get(i).lane(), valid, count - valid.size()));
+      Block block = blocks.get(i);
+      checked.add(
+          new CheckedBlock(block.lane(), valid, count - valid.size(), Bytes.wrap(block.payload())));
     }
     return checked;
   }

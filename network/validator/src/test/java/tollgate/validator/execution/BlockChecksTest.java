@@ -99,7 +99,7 @@ class BlockChecksTest {
     checks.onFinal(List.of(small));
     world.runFor(3_000);
     assertThat(checked).hasSize(1);
-    checks.onBlock(block(new byte[6_000]));
+    checks.onBlock(block(new byte[21_000]));
     world.runFor(3_000);
     assertThat(checked).hasSize(2);
 
