@@ -611,6 +611,7 @@ public final class Validator implements Network.Receiver {
     boolean keepsUp = freshness.isNearPresent() && !progress.isTrailing();
     keeper.history.tick(/* mayScrub= */ keepsUp);
     keeper.backfill.setPaused(!progress.isLevel(executor.executedHeight()));
+    keeper.backfill.setPressed(executor.waitedMicros() > Progress.LEVEL_MICROS);
     keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
     epoch.tick();
     readiness.tick(status().forOperators(phase()));

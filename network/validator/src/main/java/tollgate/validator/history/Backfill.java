@@ -51,6 +51,9 @@ public final class Backfill {
   static final long LACKER_REST_MICROS = 10_000_000;
   private static final long PROBE_GAP_MICROS = 500_000;
 
+  /** While cuts queue here, a batch is followed by a rest so many times as long as it took. */
+  private static final int PRESSED_REST_TIMES = 9;
+
   private static final long ROUND_GAP_MICROS = 500_000;
   private static final long LEAVER_PROBE_GAP_MICROS = 10_000_000;
 
@@ -104,6 +107,8 @@ public final class Backfill {
   private boolean mayAsk;
   private boolean mayHurry;
   private boolean isPaused;
+  private boolean isPressed;
+  private long restUntilMicros = Long.MIN_VALUE;
 
   /** Whether a batch is with a leaver, or is being checked and stored. */
   private boolean isBusy;
@@ -163,6 +168,14 @@ public final class Backfill {
   /** While it is paused it asks for no batch, though it is near the present. */
   public void setPaused(boolean now) {
     isPaused = now;
+  }
+
+  /**
+   * Says whether cuts queue here, so that a quorum may be waiting for this validator. It then takes
+   * a tenth of the time, which still ends a return during an overload.
+   */
+  public void setPressed(boolean now) {
+    isPressed = now;
   }
 
   public void onSlice(int peer, Message.HistorySlice slice) {
@@ -243,7 +256,8 @@ public final class Backfill {
     // A peer that was away has denied nothing, so its return takes the gap up again.
     givenUp.removeIf(
         top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
-    if (mayAsk && !isPaused && history.ration().mayFetchOld()) {
+    boolean isResting = isPaused || (isPressed && loop.nowMicros() < restUntilMicros);
+    if (mayAsk && !isResting && history.ration().mayFetchOld()) {
       sought().ifPresentOrElse(this::askUnder, this::probe);
     }
   }
@@ -416,6 +430,7 @@ public final class Backfill {
   private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie, Runnable onTrue) {
     isBusy = true;
     Peers asked = peers;
+    long begunMicros = loop.nowMicros();
     loop.work(
         Loop.Worker.BULK,
         () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), asked.committee()),
@@ -433,7 +448,7 @@ public final class Backfill {
                 prefetchUnder(records.getLast().height(), checked.get().bytesPerHeight());
               }
               metrics.count(Count.HEIGHTS_BACKFILLED, records.size());
-              history.fill(records, this::resume);
+              history.fill(records, () -> onStored(loop.nowMicros() - begunMicros));
             }));
   }
 
@@ -463,6 +478,11 @@ public final class Backfill {
           .gapAt(height - 1)
           .ifPresent(gap -> prefetch.plan(new Gap(gap.fromHeight(), height - 1), bytesPerHeight));
     }
+  }
+
+  private void onStored(long tookMicros) {
+    restUntilMicros = loop.nowMicros() + PRESSED_REST_TIMES * tookMicros;
+    resume();
   }
 
   private void resume() {

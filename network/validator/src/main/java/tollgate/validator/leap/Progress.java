@@ -13,7 +13,8 @@ public final class Progress {
   /** A backlog that can be run in this time is run, since a leap leaves receipts to fetch. */
   static final long OVERDUE_MICROS = 1_500_000;
 
-  private static final long LEVEL_MICROS = 200_000;
+  /** Cuts that wait no longer than this are no queue. */
+  public static final long LEVEL_MICROS = 200_000;
 
   /** One that trails serves again once it is so close. */
   private static final long CLOSE_MICROS = 600_000;

@@ -71,6 +71,25 @@ class BackfillTest {
   }
 
   @Test
+  void whileCutsQueueItRestsBetweenBatchesAndStillEnds() {
+    Effects large =
+        new Effects(List.of("x".repeat(1 << 20)), List.of(), List.of(), List.of(), List.of());
+    for (int height = 100; height < 112; height++) {
+      Hash id = Records.id(height, 0);
+      records.add(List.of(Records.receipt(id, Receipt.Status.EXECUTED, height, large)));
+    }
+    records.add(List.of());
+    records.add(List.of());
+    joinAll(records, 113, 0);
+    loops.getFirst().setJobMicros(_ -> 100_000);
+    backfills.getFirst().setPressed(true);
+
+    runSeconds(8);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+    runUntilDone(120);
+  }
+
+  @Test
   void aRecordLargerThanAFrameArrivesInSlices() {
     Effects huge =
         new Effects(List.of("x".repeat(5 << 20)), List.of(), List.of(), List.of(), List.of());
