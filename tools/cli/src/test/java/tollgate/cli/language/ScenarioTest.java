@@ -52,6 +52,14 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"market", "shipments"})
+  void theExchangePassesItsScenarios(String name) {
+    Call call = Call.of("scenario", ROOT.resolve("examples/exchange/" + name + ".scenario"));
+    assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
+    assertThat(call.out()).doesNotContain("but none of");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '#',
       textBlock =
