@@ -35,4 +35,4 @@ A seat counts only for those named before it, so one pass settles it and no circ
 Until a network has one record, the check costs one read a cut. Afterwards it is one batched read for each signer.
 The aim is that this costs at most 2%, and that is not shown yet. On a shared machine, `bench ledger --contracts services` gave 21,817, 19,979 and 15,644 a second without the reads, and 14,908, 18,545 and 27,404 with them forced on, so the noise hides the answer. If a quiet machine shows more, keep a filter of the addresses that have records.
 
-Scenarios have no line for this, since a party is an address and no contract can see who signed for it. The load does not replace keys yet.
+The load replaces no keys. The audit follows whatever changes anyone sends beside it, which `AccountsUnderKillsTest` uses.

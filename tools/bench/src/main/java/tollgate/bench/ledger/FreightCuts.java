@@ -21,9 +21,9 @@ import tollgate.state.CheckedCut;
 final class FreightCuts {
   static final int CUTS_PER_SECOND = 20;
 
-  private static final Domain NETWORK = new Domain(Hash.ofText("bench"), 0);
+  static final Domain NETWORK = new Domain(Hash.ofText("bench"), 0);
   private static final long START_MS = 1_800_000_000_000L;
-  private static final int LANES = 300;
+  static final int LANES = 300;
 
   private final Workload workload;
   private final Iterator<Order> orders;

@@ -3,6 +3,7 @@ package tollgate.cli.bench;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tollgate.bench.ledger.AccountsBench;
 import tollgate.bench.ledger.LedgerBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -45,6 +46,12 @@ final class LedgerCommand implements Action {
   @Option(names = "--contracts", paramLabel = "KIND", description = "plain or services.")
   private Contracts contracts = Contracts.PLAIN;
 
+  @Option(
+      names = "--beside-accounts",
+      paramLabel = "N",
+      description = "Report only what it costs that N strangers have replaced their keys.")
+  private int accounts;
+
   @Override
   public int run(Console console) {
     Failure.checkRange("--rate", rate, 1, Schedule.RATE_MAX);
@@ -52,10 +59,23 @@ final class LedgerCommand implements Action {
     Failure.checkRange(
         "--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
     Failure.checkRange("--threads", threads, 1, WorkerPool.THREADS_MAX);
+    Failure.checkRange(
+        "--beside-accounts", accounts, 0, (int) Math.min(1_000_000, 5_000L * (seconds - 1)));
     Plan plan =
         new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS))
             .sentTo(contracts);
     try (WorkerPool workers = new WorkerPool(threads)) {
+      if (accounts > 0) {
+        AccountsBench.Report extra = AccountsBench.run(plan, accounts, workers);
+        console.result(
+            extra,
+            String.format(
+                Locale.ROOT,
+                "%+.1f%% beside those accounts, and %+.1f%% for a control",
+                extra.extraPercent(),
+                extra.controlPercent()));
+        return OK;
+      }
       LedgerBench.Report report = LedgerBench.run(plan, workers, console::progress);
       console.result(report, describe(report));
     }

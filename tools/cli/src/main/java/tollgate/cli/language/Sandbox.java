@@ -13,7 +13,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
-import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
@@ -93,9 +93,9 @@ public final class Sandbox {
   }
 
   /** Runs a deployment to its final receipt. */
-  public WholeRun deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
+  public WholeRun deploy(Intent intent, List<? extends UserKey> signers, VerifiedProgram program) {
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
-    for (SigningKey signer : signers) {
+    for (UserKey signer : signers) {
       deployment = deployment.fundedBy(signer);
     }
     Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();

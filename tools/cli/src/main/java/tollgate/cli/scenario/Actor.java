@@ -12,15 +12,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.cli.language.Sandbox;
 import tollgate.cli.language.SourceFile;
 import tollgate.client.Draft;
 import tollgate.client.PurseNames;
 import tollgate.client.ServiceMethod;
+import tollgate.client.Signatory;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.compiler.Outline;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
+import tollgate.crypto.UserKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -31,6 +35,7 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
+import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Movements;
@@ -51,6 +56,11 @@ final class Actor {
   private final List<Receipt> receipts = new ArrayList<>();
   private Outline.Named result = Outline.Named.of(Type.UNIT);
 
+  /** Who signs for the acting party, unless its present owners do. */
+  private @Nullable Signatory chosen;
+
+  private Optional<String> lackOfAuthority = Optional.empty();
+
   Actor(Stage stage, Path scenario) {
     this.stage = stage;
     this.sandbox = stage.sandbox;
@@ -64,13 +74,20 @@ final class Actor {
       case Step.Deploy deploy -> deploy(deploy);
       case Step.Upgrade upgrade -> upgrade(upgrade);
       case Step.Wait wait -> untilMs = endOf(wait);
+      case Step.KeyChange change -> change(change);
+      case Step.SignedBy it -> {
+        chosen = stage.keyring.signatory(it.party(), it.keys());
+        return perform(it.action());
+      }
     }
     if (!sandbox.runUntil(untilMs)) {
       throw new Unmet("timers go on setting timers. Wait for a shorter time");
     }
     List<Receipt> later = List.copyOf(sandbox.followUps());
     sandbox.followUps().clear();
-    return action instanceof Step.Wait ? new Outcome(later) : new Outcome(receipts, later);
+    return action instanceof Step.Wait
+        ? new Outcome(later)
+        : new Outcome(receipts, later, lackOfAuthority);
   }
 
   /** The type of what the action returned, if its program says. */
@@ -87,8 +104,44 @@ final class Actor {
     return untilMs;
   }
 
+  private void change(Step.KeyChange change) {
+    Signatory next = stage.keyring.after(change);
+    List<SigningKey> signers = List.of(stage.key(change.party()), Stage.SPONSOR);
+    Intent.Builder intent =
+        sandbox.intent(EmptyBlock.PROGRAM).purse(Purse.of(Stage.SPONSOR.publicKey()));
+    signers.forEach(key -> intent.signer(key.publicKey()));
+    sign(intent.build(), signers, Optional.of(next), EmptyBlock.PROGRAM);
+    if (receipts.stream().anyMatch(it -> it.status() == Receipt.Status.EXECUTED)) {
+      stage.keyring.onChanged(next.owners());
+    }
+  }
+
+  private void sign(
+      Intent drafted, List<SigningKey> parties, Optional<Signatory> next, VerifiedProgram program) {
+    Intent intent = drafted;
+    List<UserKey> keys = new ArrayList<>();
+    for (SigningKey party : parties) {
+      Signatory account =
+          chosen != null && chosen.name().equals(party.publicKey())
+              ? chosen
+              : stage.keyring.signatory(party);
+      intent = account.approving(intent, List.of());
+      keys.addAll(account.allKeys());
+    }
+    if (next.isPresent()) {
+      intent = next.get().succeeding(intent, List.of());
+      keys.addAll(next.get().allKeys());
+    }
+    List<PublicKey> listed = intent.keys();
+    keys.removeIf(it -> !listed.contains(it.publicKey()));
+    lackOfAuthority = sandbox.ledger().lackOfAuthority(intent);
+    if (lackOfAuthority.isEmpty()) {
+      receipts.addAll(sandbox.deploy(intent, keys, program).parts());
+    }
+  }
+
   private void call(Step.Call call) {
-    Signature method = method(call.service(), call.method());
+    Signature method = stage.method(call.service(), call.method());
     if (method.parameters().size() != call.arguments().size()) {
       throw new Unmet(
           call.method()
@@ -110,7 +163,7 @@ final class Actor {
   }
 
   private void upgrade(Step.Upgrade upgrade) {
-    Signature post = method(upgrade.service(), Service.UPGRADE);
+    Signature post = stage.method(upgrade.service(), Service.UPGRADE);
     Program last = stage.service(upgrade.service()).program().program();
     Options options = Options.DEFAULT.withImports(sandbox.imports(sandbox::find));
     try {
@@ -134,18 +187,6 @@ final class Actor {
         .ledger()
         .intent(stage.service(service).pinned().pin())
         .map(it -> new Terms(it, sandbox.ledger().storedProgram(it.program()).orElseThrow()));
-  }
-
-  private Signature method(String service, String name) {
-    List<Signature> methods = stage.declared(service).published();
-    return methods.stream()
-        .filter(it -> it.name().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new Unmet(
-                    "%s has no method %s. It has %s"
-                        .formatted(service, name, methods.stream().map(Signature::name).toList())));
   }
 
   private void invoke(String party, String service, Signature method, List<Data> arguments) {
@@ -257,6 +298,6 @@ final class Actor {
     signers.forEach(key -> intent.signer(key.publicKey()));
     Intent built = intent.build();
     PurseNames.requireMeant(program.program(), built, owners.keySet());
-    receipts.addAll(sandbox.deploy(built, List.copyOf(signers), program).parts());
+    sign(built, List.copyOf(signers), Optional.empty(), program);
   }
 }

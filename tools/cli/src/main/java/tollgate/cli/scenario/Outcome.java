@@ -15,16 +15,19 @@ import tollgate.protocol.Refusal;
  *
  * @param own those of its deployment, or of a wait's timers and ends
  * @param later those of the messages that a deployment sent, and of the timers that came due
+ * @param lackOfAuthority why its keys could not sign it, and so it has none
  */
-record Outcome(List<Receipt> own, List<Receipt> later) {
+record Outcome(List<Receipt> own, List<Receipt> later, Optional<String> lackOfAuthority) {
+  private static final String NOT_AUTHORIZED = "not-authorized";
+
   record Event(Data topic, Data value) {}
 
   Outcome(List<Receipt> own) {
-    this(own, List.of());
+    this(own, List.of(), Optional.empty());
   }
 
   Step.Ending ending() {
-    if (refusal().isPresent()) {
+    if (refusal().isPresent() || lackOfAuthority.isPresent()) {
       return Step.Ending.REFUSED;
     } else if (own.stream().anyMatch(it -> !it.effects().faults().isEmpty())) {
       return Step.Ending.ABORTS;
@@ -34,7 +37,11 @@ record Outcome(List<Receipt> own, List<Receipt> later) {
 
   /** A refusal's code, or an abort's text. */
   String reason() {
-    return refusal().map(Refusal::code).or(() -> fault().map(Effects.Fault::message)).orElse("");
+    return lackOfAuthority
+        .map(_ -> NOT_AUTHORIZED)
+        .or(() -> refusal().map(Refusal::code))
+        .or(() -> fault().map(Effects.Fault::message))
+        .orElse("");
   }
 
   /** The last value that the deployment returned or printed, or else {@code ()}. */
@@ -58,6 +65,7 @@ record Outcome(List<Receipt> own, List<Receipt> later) {
   String describe(Stage stage, Type type) {
     return refusal()
         .map(it -> "refused " + it.code() + ": " + it.message())
+        .or(() -> lackOfAuthority.map(it -> "refused " + NOT_AUTHORIZED + ": " + it))
         .or(
             () ->
                 fault()

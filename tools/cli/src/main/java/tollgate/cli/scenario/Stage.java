@@ -16,6 +16,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
 import tollgate.protocol.Amount;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
@@ -27,6 +28,7 @@ final class Stage {
   static final SigningKey SPONSOR = DevelopmentPurses.key(0);
 
   final Sandbox sandbox;
+  final Keyring keyring = new Keyring(this);
   final Map<String, Value> values = new HashMap<>();
   final Map<String, Sandbox.Published> services = new LinkedHashMap<>();
 
@@ -74,6 +76,18 @@ final class Stage {
       throw plain(name);
     }
     return declared;
+  }
+
+  Signature method(String service, String name) {
+    List<Signature> methods = declared(service).published();
+    return methods.stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Unmet(
+                    "%s has no method %s. It has %s"
+                        .formatted(service, name, methods.stream().map(Signature::name).toList())));
   }
 
   Outline outline(String name) {

@@ -41,6 +41,22 @@ sealed interface Step {
 
   record Wait(Phrase ms, boolean isUntil) implements Action {}
 
+  /** An action of a party's, signed by these others in the place of its owners. */
+  record SignedBy(String party, List<Phrase> keys, Action action) implements Action {}
+
+  /** A change of a party's keys. */
+  sealed interface KeyChange extends Action {
+    String party();
+  }
+
+  /** {@code needing} is empty for 1. */
+  record NewOwners(String party, List<Phrase> owners, Phrase needing) implements KeyChange {}
+
+  record Allow(String party, String key, List<Phrase> allowances, List<Phrase> uses)
+      implements KeyChange {}
+
+  record Revoke(String party, String key) implements KeyChange {}
+
   static Step parse(Phrase line) {
     return line.match("expect\\s+emit\\s*\\((.+)\\)")
         .<Step>map(it -> new ExpectEvent(it.getFirst().split(',')))
@@ -81,6 +97,7 @@ sealed interface Step {
   private static Optional<Action> action(Phrase line) {
     return line.match("wait\\s+(until\\b)?(.+)")
         .<Action>map(it -> new Wait(it.getLast(), !it.getFirst().isEmpty()))
+        .or(() -> onKeys(line))
         .or(
             () ->
                 line.match(NAME + "\\s*:\\s*deploy\\s+\"(\0+)\"(?:\\s+with\\b(.+))?")
@@ -99,6 +116,32 @@ sealed interface Step {
                                 it.get(1).text(),
                                 it.get(2).text(),
                                 it.get(3).split(','))));
+  }
+
+  private static Optional<Action> onKeys(Phrase line) {
+    return line.match(NAME + "\\s+by\\s([^:]+)(:.+)")
+        .<Action>flatMap(
+            it ->
+                action(new Phrase(it.get(0).text() + it.get(2)))
+                    .map(inner -> new SignedBy(it.get(0).text(), it.get(1).split(','), inner)))
+        .or(
+            () ->
+                line.match(NAME + "\\s*:\\s*owners\\s(.+?)(?:\\sneeding\\s(.+))?")
+                    .map(it -> new NewOwners(it.get(0).text(), it.get(1).split(','), it.get(2))))
+        .or(
+            () ->
+                line.match(NAME + "\\s*:\\s*allow\\s+" + NAME + "(\\s.*?)?\\sfor\\s(.+)")
+                    .map(
+                        it ->
+                            new Allow(
+                                it.get(0).text(),
+                                it.get(1).text(),
+                                it.get(2).split(','),
+                                it.get(3).split(','))))
+        .or(
+            () ->
+                line.match(NAME + "\\s*:\\s*revoke\\s+" + NAME)
+                    .map(it -> new Revoke(it.get(0).text(), it.get(1).text())));
   }
 
   private static Map<String, Phrase> named(Phrase list) {

@@ -74,6 +74,10 @@ class ScenarioTest {
           bob: auction.bid(2000000) refused late       # expected refused late got refused
           bob: auction.leading() returns (ann, 5)      # expected returns (ann, 5) got returns (ann, 50)
           invariant balance(bob) == 1                  # expected 1 got 1000000
+          bob by ann: auction.bid(60)                  # expected success got refused not-authorized: account
+          bob: allow ann 5 for auction.bet             # auction has no method bet
+          bob: revoke ann                              # that is no limited key
+          bob: owners ann needing 2                    # an account needs at least one
           eve: auction.bid(60)                         # there is no party eve. The test has sam, ann, bob
           bob: auction.bet(60)                         # auction has no method bet
           bob: auction.bid(60, 1) aborts               # bid takes [offer: Stack]

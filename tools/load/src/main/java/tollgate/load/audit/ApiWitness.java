@@ -1,10 +1,12 @@
 package tollgate.load.audit;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
@@ -12,16 +14,18 @@ import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Asset;
 import tollgate.schema.AssetBalances;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Particulars;
 import tollgate.schema.Problem;
 import tollgate.schema.Status;
 
 /** A validator asked over its public API. */
-public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
+public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness, IntentWitness {
   public static List<Witness> allOf(Client client) {
     return IntStream.range(0, client.network().validators().size())
         .<Witness>mapToObj(validator -> new ApiWitness(client.validator(validator)))
@@ -78,6 +82,16 @@ public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
   @Override
   public Asset asset(Hash id, long minHeight) throws IOException {
     return await(api.asset(id, minHeight));
+  }
+
+  @Override
+  public List<Intent> intents(List<Hash> ids, long minHeight) throws IOException {
+    List<Intent> found = new ArrayList<>();
+    for (List<Hash> some :
+        ids.stream().gather(Gatherers.windowFixed(Particulars.IDS_MAX)).toList()) {
+      await(api.particulars(some, minHeight)).forEach(it -> found.add(it.intent()));
+    }
+    return found;
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws IOException {

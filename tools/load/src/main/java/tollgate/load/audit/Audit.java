@@ -179,6 +179,13 @@ public final class Audit {
             new RefusalCheck(subject, balances, hindsight, escrows, findings),
             new VerdictCheck(subject, balances, findings),
             new SupplyCheck(base, findings),
+            new AuthorityCheck(
+                sources.stream()
+                    .map(witnesses::get)
+                    .filter(IntentWitness.class::isInstance)
+                    .map(IntentWitness.class::cast)
+                    .toList(),
+                findings),
             payments,
             balances,
             escrows,

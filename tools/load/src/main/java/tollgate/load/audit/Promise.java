@@ -24,6 +24,8 @@ public enum Promise {
   RIGHT_WINNER,
   /** Each call and timer of a service did just what its state and its arguments ask for. */
   RIGHT_OUTCOME,
+  /** Only an account's present keys sign for it, and a limited one within its allowances. */
+  AUTHORIZED,
   /** All validators hold one certified chain of checkpoints, state hashes included. */
   STATE_AGREES
 }
