@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,16 +24,27 @@ final class SignerRecords {
     if (next.version() != (present == null ? 1 : present.version() + 1)) {
       throw new Fault(Fault.Reason.NO_RIGHT, "the account's owners have just been replaced");
     }
-    transaction.cut.count(Prices.rowTicks(0));
+    transaction.cut.count(2 * Prices.rowTicks(0));
     SignerRecord written = present == null ? next : next.after(present);
     long growth = written.units() - (present == null ? 0 : present.units());
     if (growth > 0) {
       transaction.setAside(0, growth, transaction.deployment);
     }
     if (present == null) {
-      records.add(SignerRecord.COUNT_KEY, 1);
+      enrol(records, next.address());
     }
     records.put(key, written.toBytes());
+  }
+
+  private static void enrol(Records records, Hash address) {
+    Hash key = SignerRecord.rollKey(records.add(SignerRecord.COUNT_KEY, 1) - 1);
+    byte[] marks = Objects.requireNonNullElse(records.get(key), new byte[0]);
+    records.put(
+        key,
+        ByteBuffer.allocate(marks.length + Integer.BYTES)
+            .put(marks)
+            .putInt(SignerRecord.markOf(address))
+            .array());
   }
 
   /**

@@ -52,7 +52,8 @@ record Books(
     DelayedQueue delayed,
     FinalQueue queue,
     CarriedRuns carried,
-    ProgramTable programs)
+    ProgramTable programs,
+    SignerRoll signerRoll)
     implements Engine {
 
   record StoredRecords(Store store, RecordKind kind) implements RecordSource {
@@ -125,7 +126,8 @@ record Books(
         delayed,
         new FinalQueue(store, commons.programs()),
         carried,
-        commons.programs());
+        commons.programs(),
+        new SignerRoll());
   }
 
   /** Whether the rules in force have a change. */

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class Signers {
 
   private final long timeMs;
   private final Store store;
+  private final SignerRoll roll;
   private final boolean canChange;
   private final boolean hasAnyChanged;
   private final Map<Hash, Optional<Stored>> byKey = new HashMap<>();
@@ -33,20 +35,24 @@ final class Signers {
   Signers(Books books, long timeMs) {
     this.timeMs = timeMs;
     this.store = books.store();
+    this.roll = books.signerRoll();
     this.canChange = books.has(CAN_CHANGE);
-    this.hasAnyChanged =
-        canChange && store.get(RecordKind.SERVICES, SignerRecord.COUNT_KEY) != null;
+    this.hasAnyChanged = canChange && roll.follow(store);
   }
 
   /** Reads the records of many entries' signers at once. */
   void prefetch(CheckedCut cut) {
     if (hasAnyChanged) {
-      List<Hash> keys =
-          cut.lanes().stream()
-              .flatMap(lane -> lane.entries().stream())
-              .flatMap(entry -> entry.authorized().parties().signers().stream())
-              .map(SignerRecord::keyOf)
-              .toList();
+      List<Hash> keys = new ArrayList<>();
+      for (CheckedCut.Lane lane : cut.lanes()) {
+        for (CheckedCut.Entry entry : lane.entries()) {
+          for (Hash signer : entry.authorized().parties().signers()) {
+            if (roll.mayHave(signer)) {
+              keys.add(SignerRecord.keyOf(signer));
+            }
+          }
+        }
+      }
       store.prefetch(RecordKind.SERVICES, keys, (key, record) -> byKey.put(key, ownersIn(record)));
     }
   }
@@ -81,6 +87,9 @@ final class Signers {
   }
 
   private Optional<Stored> find(Hash address) {
+    if (!roll.mayHave(address)) {
+      return Optional.empty();
+    }
     return byKey.computeIfAbsent(
         SignerRecord.keyOf(address), key -> ownersIn(store.get(RecordKind.SERVICES, key)));
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,42 @@ class RotationTest {
 
   private static CheckedCut.Entry through(CheckedCut.Entry entry, Seat seat) {
     return signed(entry, intentOf(entry).through(seat.name(), seat.approvers()));
+  }
+
+  @Test
+  void everyOneOfManyReplacedKeysIsKnownWheneverTheRollIsRead() {
+    List<CheckedCut.Entry> stale = new ArrayList<>();
+    for (int count : new int[] {1, 62, 1, 1, 130}) {
+      List<CheckedCut.Entry> changes = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        SigningKey first = key(100 + stale.size());
+        changes.add(
+            sponsored(first, it -> it.changingTo(to(Owners.first(first.publicKey()), 1, USER))));
+        stale.add(sponsored(first, it -> it));
+      }
+      exchange.cutOf(List.of(changes));
+      assertThat(dropped(exchange.cutOf(List.of(stale))))
+          .hasSameSizeAs(stale)
+          .containsOnly(Dropped.Reason.UNAUTHORIZED);
+    }
+  }
+
+  private CheckedCut.Entry sponsored(SigningKey caller, UnaryOperator<Intent> more) {
+    Intent like = intentOf(exchange.deploy(USER, EmptyBlock.PROGRAM, it -> it));
+    Intent intent =
+        more.apply(
+            Intent.builder(like.domain(), like.program(), like.window(), like.nonce())
+                .signer(caller.publicKey())
+                .signer(FIRST.name())
+                .purse(Exchange.main(USER))
+                .build());
+    Deployment signed =
+        Deployment.unsigned(intent)
+            .withProgram(Bytes.wrap(EmptyBlock.PROGRAM.bytes()))
+            .fundedBy(caller)
+            .fundedBy(key(USER));
+    return new CheckedCut.Entry(
+        Authorized.check(signed, like.domain()).orThrow(), EmptyBlock.PROGRAM);
   }
 
   @Test

@@ -29,6 +29,9 @@ public record SignerRecord(
   /** The key of the number of such records. */
   public static final Hash COUNT_KEY = new Hash(FAMILY, 0, 0, 0);
 
+  /** The marks in one record of the roll. */
+  public static final int ROLL_MARKS = 64;
+
   public record Deposit(Hash depositor, long units) {
     public static final int BYTES_MAX = Hash.BYTES + 2;
   }
@@ -49,6 +52,19 @@ public record SignerRecord(
   public static Hash keyOf(Hash address) {
     Hash digest = new Encoder(48).text("signer").hash(address).digest();
     return new Hash(FAMILY | digest.w0() >>> Byte.SIZE, digest.w1(), digest.w2(), digest.w3());
+  }
+
+  /**
+   * The roll has a mark for each of these records, in the order of their making. This is the key of
+   * the part that holds the mark at a place.
+   */
+  public static Hash rollKey(long place) {
+    return new Hash(FAMILY, 0, 0, 1 + place / ROLL_MARKS);
+  }
+
+  /** The first bytes of an address. */
+  public static int markOf(Hash address) {
+    return (int) (address.w0() >>> Integer.SIZE);
   }
 
   public static SignerRecord of(byte[] record) {

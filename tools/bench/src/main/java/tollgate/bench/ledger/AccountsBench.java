@@ -1,5 +1,7 @@
 package tollgate.bench.ledger;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,9 +30,11 @@ import tollgate.state.Ledger;
  */
 public final class AccountsBench {
   private static final int CHANGES_PER_CUT = 500;
+  private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
 
   /**
-   * Each is a median over the seconds, of a ledger's time to that of the first.
+   * Each is a median over the seconds, of a ledger's processor time, on the calling thread, to that
+   * of the first.
    *
    * @param controlPercent for a second ledger with no accounts, which shows the noise
    */
@@ -58,9 +62,9 @@ public final class AccountsBench {
         changed = until;
         for (int turn = 0; turn < nanos.length; turn++) {
           int at = (int) ((cut.height() + turn) % nanos.length);
-          long start = System.nanoTime();
+          long start = CLOCK.getCurrentThreadCpuTime();
           ledgers.get(at).apply(at == 1 ? withChanges : cut, workers);
-          nanos[at] += System.nanoTime() - start;
+          nanos[at] += CLOCK.getCurrentThreadCpuTime() - start;
         }
       }
       if (isWarm) {
