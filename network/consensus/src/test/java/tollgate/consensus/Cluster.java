@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
@@ -26,6 +27,7 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
+import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Network;
 import tollgate.host.fake.FakeLinks;
@@ -82,6 +84,7 @@ final class Cluster {
   Predicate<Block> endsEpoch = _ -> false;
 
   final Committee committee;
+  private final long seed;
   private final Tuning tuning;
   private final Map<Long, Anchor> history = new HashMap<>();
   private final Map<Slot, Hash> votesSeen = new HashMap<>();
@@ -94,6 +97,7 @@ final class Cluster {
   }
 
   Cluster(long seed, int size, Tuning tuning, Costs costs) {
+    this.seed = seed;
     this.costs = costs;
     this.tuning = tuning;
     world = new World(seed);
@@ -104,7 +108,7 @@ final class Cluster {
             new Domain(Hash.ZERO, 0), size, List.of("e", "w", "eu", "a"), costs::metered);
     members = IntStream.range(0, size).mapToObj(Member::new).toList();
     for (Member member : members) {
-      Consensus.format(member.disk);
+      Consensus.format(member.diskInUse());
       member.start();
     }
   }
@@ -155,7 +159,7 @@ final class Cluster {
   /** Submits to live members at a steady rate, and far more to the first than to the last. */
   void load(int perSecond, double seconds) {
     for (int i = 0; i < perSecond * seconds; i++) {
-      List<Member> live = live().stream().filter(isDoor).toList();
+      List<Member> live = live().stream().filter(isDoor).filter(Member::takesUsers).toList();
       if (!live.isEmpty()) {
         live.get((int) (Math.pow(world.random().nextDouble(), 2) * live.size())).submit();
       }
@@ -210,6 +214,7 @@ final class Cluster {
         ? FakeLinks.LinkConditions.LOST
         : get(from).core.taskMicros()
             + get(from).queueMicros(frame)
+            + get(from).tcpMicros(to, frame)
             + extraDelayMicros
             + distanceMicros.applyAsLong(from)
             + distanceMicros.applyAsLong(to)
@@ -250,6 +255,10 @@ final class Cluster {
     private final Map<Long, Long> waiting = new HashMap<>();
     private final Map<Long, Long> heights = new HashMap<>();
 
+    private final Disk thinDisk = new ThinDisk();
+    private final Map<Integer, Tcp> tcp = new HashMap<>();
+    private @Nullable Threads threads;
+    private long certifiedHeight;
     private long sendingUntilMicros;
     private long busySinceMicros;
     private long ranMicros;
@@ -276,10 +285,14 @@ final class Cluster {
       if (costs.scale() > 0) {
         loop.setJobMicros(_ -> Costs.syncMicros(world.random()));
       }
-      core = new Core(loop, costs);
+      // The same machine at each start, whatever else a forecast varies.
+      var random = new SplittableRandom(seed * Committee.SIZE_MAX + index);
+      Machine machine = costs.machines == null ? null : new Machine(world, costs.machines, random);
+      core = new Core(loop, costs, machine);
+      threads = machine == null ? null : new Threads(machine, loop, core, costs.scale());
       // Or whoever ran last would pay for reading this disk.
       costs.running = core;
-      Host host = new Host(core, this, disk, world.random().split());
+      Host host = new Host(core, this, diskInUse(), world.random().split());
       consensus =
           new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);
       executedHeight = snapshot.height();
@@ -303,7 +316,22 @@ final class Cluster {
       }
       consensus.expectVoteIn(markedView);
       consensus.start(snapshot);
-      collectGarbage();
+      if (threads == null) {
+        collectGarbage();
+      }
+    }
+
+    private Disk diskInUse() {
+      return costs.machines == null ? disk : thinDisk;
+    }
+
+    private long tcpMicros(int peer, byte[] frame) {
+      Tcp.Packets packets = costs.packets;
+      return packets == null
+          ? 0
+          : tcp.computeIfAbsent(
+                  peer, _ -> new Tcp(packets, ROUND_TRIP_MS[index % 4][peer % 4] * 1_000L))
+              .delayMicros(world.nowMicros() + core.taskMicros(), frame.length, world.random());
     }
 
     private void collectGarbage() {
@@ -335,6 +363,11 @@ final class Cluster {
       sendingUntilMicros =
           Math.max(sendingUntilMicros, world.nowMicros()) + frame.length * SECOND / uplinkBytes;
       return sendingUntilMicros - world.nowMicros();
+    }
+
+    /** Clients leave a door that lags. */
+    private boolean takesUsers() {
+      return threads == null || (!threads.isTrailing() && certifiedHeight - executedHeight < 3);
     }
 
     void shakeHands() {
@@ -372,7 +405,8 @@ final class Cluster {
     public Optional<byte[]> nextPayload(int bytesMax) {
       List<Long> numbers = new ArrayList<>();
       int paddingBytes = 0;
-      while (!queue.isEmpty() && paddingBytes < BATCH_BYTES) {
+      int batchBytes = threads == null ? BATCH_BYTES : bytesMax / 2;
+      while (!queue.isEmpty() && paddingBytes < batchBytes) {
         numbers.add(queue.remove());
         paddingBytes += queuedPaddingBytes.remove(numbers.getLast());
       }
@@ -384,7 +418,11 @@ final class Cluster {
 
     @Override
     public void onBlock(Block block) {
-      costs.charge(Costs.CHECK_DEPLOYMENT_MICROS * numbersIn(block).size());
+      if (threads == null) {
+        costs.charge(Costs.CHECK_DEPLOYMENT_MICROS * numbersIn(block).size());
+      } else {
+        threads.check(numbersIn(block).size());
+      }
     }
 
     private static List<Long> numbersIn(Block block) {
@@ -418,7 +456,7 @@ final class Cluster {
       toRun.add(cut);
       if (toRun.size() == 1) {
         busySinceMicros = core.nowMicros();
-        core.after(0, this::runNext);
+        runSoon();
       }
     }
 
@@ -434,9 +472,11 @@ final class Cluster {
           .as("a final block after the last cut")
           .isFalse();
       hasEnded |= cut.blocks().stream().anyMatch(endsEpoch);
-      costs.charge(Costs.RUN_CUT_MICROS);
+      costs.charge(threads == null ? Costs.RUN_CUT_MICROS : 0);
       for (Block block : cut.blocks()) {
-        costs.charge(Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());
+        costs.charge(
+            (threads == null ? Costs.RUN_DEPLOYMENT_MICROS : Costs.LOOP_MICROS)
+                * numbersIn(block).size());
         if (block.lane() == index) {
           numbersIn(block).forEach(number -> assertThat(heights.put(number, height)).isNull());
         }
@@ -447,12 +487,23 @@ final class Cluster {
       ranMicros = core.nowMicros();
       core.after(signingDelayMicros, () -> consensus.signCheckpoint(height, cut.cut().hash()));
       if (!toRun.isEmpty()) {
+        runSoon();
+      }
+    }
+
+    private void runSoon() {
+      if (threads == null) {
         core.after(0, this::runNext);
+      } else {
+        FinalCut cut = toRun.element();
+        int count = cut.blocks().stream().mapToInt(block -> numbersIn(block).size()).sum();
+        threads.run(cut.cut(), count, certifiedHeight, this::runNext);
       }
     }
 
     @Override
     public void onCheckpoint(Certificate certificate) {
+      certifiedHeight = certificate.ballot().number();
       for (Long payload : List.copyOf(waiting.keySet())) {
         if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
           long sentMicros = waiting.remove(payload);
@@ -481,7 +532,7 @@ final class Cluster {
 
     @Override
     public boolean isTrailing() {
-      return isTrailing;
+      return isTrailing || (threads != null && threads.isTrailing());
     }
 
     @Override

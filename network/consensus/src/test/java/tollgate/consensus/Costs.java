@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -25,6 +26,17 @@ final class Costs {
   static final double HANDSHAKE_MICROS = 1_500;
   static final double COLLECTION_MICROS = 14_000;
 
+  /** On a {@link Machine}, for each deployment: as 300 real validators ran services. */
+  static final double CHECKER_MICROS = 20;
+
+  static final double EXECUTOR_MICROS = 32;
+  static final double ASSISTANT_MICROS = 14;
+  static final double BULK_MICROS = 12;
+  static final double LOOP_MICROS = 4;
+
+  /** What applying a cut's changes costs, beside running it. */
+  static final double LEAP_SHARE = 0.3;
+
   private static final double ED25519_MICROS = 32;
   private static final double BLS_SIGN_MICROS = 150;
   private static final double BLS_VERIFY_MICROS = 1_050;
@@ -32,6 +44,12 @@ final class Costs {
 
   private final double scale;
   Core running;
+
+  /** Without it, each validator does all its work on the loop, on a core like any other. */
+  Machine.@Nullable Kind machines;
+
+  /** Without it, links have no window and lose nothing. */
+  Tcp.@Nullable Packets packets;
 
   /** A scale of 0 makes all work free, and one of 2 stands for a core half as fast. */
   Costs(double scale) {

@@ -3,15 +3,11 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import tollgate.consensus.Message.Blocks;
-import tollgate.consensus.Message.Hop;
 
 /** Blocks that are too large to go with cuts, among liars. Times here are simulated. */
 @Execution(ExecutionMode.SAME_THREAD) // Several such clusters do not fit in the heap.
@@ -51,19 +47,7 @@ final class CrewsTest {
 
   @Test
   void aThirdThatWriteOnlyToTheirCrewsAndTheLeaderStopNoOne() {
-    Set<Integer> liars = liars();
-    int leader = cluster.leader().index;
-    Set<List<Object>> handed = new HashSet<>();
-    cluster.loss =
-        (from, to, message) -> {
-          if (message instanceof Blocks it && it.hop() == Hop.TO_CREW) {
-            it.blocks().forEach(block -> handed.add(List.of(to, block.id())));
-          }
-          return liars.contains(from)
-              && to != leader
-              && message instanceof Blocks it
-              && it.blocks().stream().anyMatch(block -> !handed.contains(List.of(to, block.id())));
-        };
+    lie("hoard");
     offer();
 
     assertAllGoesOn();
@@ -71,11 +55,7 @@ final class CrewsTest {
 
   @Test
   void norDoLanesThatWriteOnlyToTheLeadersRegion() {
-    Set<Integer> liars = liars();
-    int region = cluster.leader().index % 4;
-    cluster.loss =
-        (from, to, message) ->
-            liars.contains(from) && to % 4 != region && message instanceof Blocks;
+    lie("lure");
     offer();
 
     assertAllGoesOn();
@@ -89,10 +69,9 @@ final class CrewsTest {
     assertThat(total("block_fetches") + total("blocks_resent")).isZero();
   }
 
-  private Set<Integer> liars() {
+  private void lie(String name) {
     cluster.awaitReady();
-    return new Outage(cluster, 0)
-        .minority().stream().map(member -> member.index).collect(Collectors.toSet());
+    new Outage(cluster, 0).begin(name);
   }
 
   private void assertAllGoesOn() {

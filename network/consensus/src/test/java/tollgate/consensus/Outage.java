@@ -9,8 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.consensus.Message.Blocks;
+import tollgate.consensus.Message.Hop;
 
 /** Takes as many validators out of a cluster as it can bear, and times what its users see. */
 record Outage(Cluster cluster, int perSecond) {
@@ -35,10 +38,14 @@ record Outage(Cluster cluster, int perSecond) {
         }
         cluster.seemAllLinked = fault[0].equals("silence");
       }
+      case "kill-east" ->
+          third(regionOf(0), List.of(cluster.leader())).forEach(Cluster.Member::losePower);
       case "pause" -> pause(shuffled().subList(0, cluster.members.size() / 10), 5 * SECOND);
       case "pause-leader" -> pause(List.of(cluster.leader()), 5 * SECOND);
       case "noise" -> cluster.members.forEach(member -> steal(member, 0));
       case "mute" -> mute(minority());
+      case "hoard" -> hoard();
+      case "lure" -> lure();
       case "slow-leader" -> stutter(cluster.leader());
       case "restart" -> restart(cluster.members);
       case "silence-others" -> {
@@ -96,6 +103,36 @@ record Outage(Cluster cluster, int perSecond) {
             muted.get(from)
                 && message instanceof Message.Blocks it
                 && it.blocks().stream().anyMatch(block -> block.lane() != from);
+  }
+
+  /** A third pass blocks on only to their crews and the leader. */
+  private void hoard() {
+    Set<Integer> liars = liars();
+    int leader = cluster.leader().index;
+    Set<List<Object>> handed = new HashSet<>();
+    cluster.loss =
+        (from, to, message) -> {
+          if (message instanceof Blocks it && it.hop() == Hop.TO_CREW) {
+            it.blocks().forEach(block -> handed.add(List.of(to, block.id())));
+          }
+          return liars.contains(from)
+              && to != leader
+              && message instanceof Blocks it
+              && it.blocks().stream().anyMatch(block -> !handed.contains(List.of(to, block.id())));
+        };
+  }
+
+  /** A third send blocks only to the leader's region. */
+  private void lure() {
+    Set<Integer> liars = liars();
+    int region = cluster.leader().index % 4;
+    cluster.loss =
+        (from, to, message) ->
+            liars.contains(from) && to % 4 != region && message instanceof Blocks;
+  }
+
+  private Set<Integer> liars() {
+    return minority().stream().map(member -> member.index).collect(Collectors.toSet());
   }
 
   private void pause(List<Cluster.Member> victims, long micros) {
