@@ -290,6 +290,13 @@ final class Agreement {
         && !(recovery.mayVote() && fitness.isFit() && !fitness.hasTrailedLately());
   }
 
+  /** Whether a block that arrives can let us vote or propose. Most come well before their cut. */
+  boolean awaitsBlocks() {
+    long view = voter.nextView();
+    return order.chain().proposal(view) != null
+        || (context.terms().leaderOf(view) == context.self() && proposer.microsToNext() <= 0);
+  }
+
   /** Does whatever the rules now allow. */
   void act() {
     if (!wasVoting || !recovery.mayVote()) {
@@ -350,6 +357,7 @@ final class Agreement {
    */
   private void lead(Proposal proposal) {
     proposer.send(proposal, lanes.rosters().onCut(proposal.cut()));
+    lanes.escort(proposal.cut());
     hold(proposal);
     voter.voteOnProposals();
     context.loop().after(Math.max(0, proposer.microsToNext()), this::act);

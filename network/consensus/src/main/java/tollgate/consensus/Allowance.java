@@ -1,6 +1,8 @@
 package tollgate.consensus;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -36,6 +38,10 @@ final class Allowance {
   private final long shareBytes;
   private final long ceilingBytes;
   private final Map<Integer, Long> owedByLane;
+
+  /** Cuts that are not yet counted by lane, which matters only once the pool is full. */
+  private final List<Cut> unsplit = new ArrayList<>();
+
   private long owedBytes;
   private int favouredLane = -1;
 
@@ -66,7 +72,7 @@ final class Allowance {
   }
 
   boolean owesNothing(int lane) {
-    return owedByLane.getOrDefault(lane, 0L) == 0;
+    return owedBy(lane) == 0;
   }
 
   /** Only for a leader's allowance, and only for the lane's first block. */
@@ -74,19 +80,33 @@ final class Allowance {
     favouredLane = lane;
   }
 
-  void count(int lane, long bytes) {
-    owedByLane.merge(lane, bytes, Long::sum);
-    owedBytes += bytes;
+  void count(Cut cut) {
+    unsplit.add(cut);
+    owedBytes += cut.sizeBytes();
+  }
+
+  /** Whether so many more bytes fit, whoever's they are. */
+  boolean fitsPool(long bytes) {
+    return owedBytes + bytes <= poolBytes;
   }
 
   /** Counts so many more bytes if they fit, and says whether they did. */
   boolean take(int lane, long bytes) {
-    boolean isInShare = owedByLane.getOrDefault(lane, 0L) + bytes <= shareBytes;
+    boolean isInShare = owedBy(lane) + bytes <= shareBytes;
     long roomBytes = lane == favouredLane && owesNothing(lane) ? 3 * poolBytes / 2 : poolBytes;
     boolean fits = owedBytes + bytes <= (isInShare ? ceilingBytes : roomBytes);
     if (fits) {
-      count(lane, bytes);
+      owedByLane.merge(lane, bytes, Long::sum);
+      owedBytes += bytes;
     }
     return fits;
+  }
+
+  private long owedBy(int lane) {
+    for (Cut cut : unsplit) {
+      cut.blocks().forEach(id -> owedByLane.merge(id.lane(), (long) id.sizeBytes(), Long::sum));
+    }
+    unsplit.clear();
+    return owedByLane.getOrDefault(lane, 0L);
   }
 }

@@ -36,6 +36,21 @@ public final class Block {
       return ORDER.compare(this, other);
     }
 
+    /** Every block is looked up several times, and a record's own methods are slow until hot. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Id it
+          && sequence == it.sequence
+          && lane == it.lane
+          && payloadBytes == it.payloadBytes
+          && hash.equals(it.hash);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * (31 * hash.hashCode() + lane) + Long.hashCode(sequence);
+    }
+
     /** What the block counts for in every budget. */
     int sizeBytes() {
       return OVERHEAD_BYTES + payloadBytes;

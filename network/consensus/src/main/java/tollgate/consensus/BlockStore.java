@@ -129,6 +129,9 @@ final class BlockStore {
 
   /** Returns our copies of those that were unshared until now. */
   List<Block> markShared(List<Block> blocks) {
+    if (unshared.isEmpty()) {
+      return List.of();
+    }
     return blocks.stream()
         .map(Block::id)
         .filter(unshared::remove)

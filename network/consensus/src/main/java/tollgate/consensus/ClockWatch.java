@@ -32,6 +32,9 @@ final class ClockWatch {
   private static final long NOT_ASKED = Long.MAX_VALUE;
   private static final int NAMED_MAX = 10;
 
+  /** So that a tick costs no more in a large committee. All are seen within any restart's time. */
+  private static final int LOOKS_PER_TICK = 32;
+
   /** Marks an answer whose clock is the time that its sender {@link Clocks#carriedMs carries}. */
   private static final long CARRIED_NONCE = -3;
 
@@ -61,6 +64,7 @@ final class ClockWatch {
   private long loggedMicros = Peers.LONG_AGO;
   private boolean wasCarrying;
   private int reviewsOff;
+  private int lookedAt;
   private long leadMs;
   private List<Integer> differing = List.of();
 
@@ -167,9 +171,12 @@ final class ClockWatch {
   void onTick(boolean isVoting) {
     clocks.onFinal(order.chain().tip().cut());
     retractIfCarryingEnded();
-    IntStream.range(0, askedMicros.length)
-        .filter(this::isAway)
-        .forEach(peer -> clocks.setShown(peer, false));
+    for (int i = Math.min(askedMicros.length, LOOKS_PER_TICK); i > 0; i--) {
+      lookedAt = (lookedAt + 1) % askedMicros.length;
+      if (isAway(lookedAt)) {
+        clocks.setShown(lookedAt, false);
+      }
+    }
     roundTrips.onTick(isVoting, order.certificates().finalView());
     context.pace().onQuorumRoundTrip(roundTrips.quorumMicros());
     long gapMicros = ROUND_MICROS / askedMicros.length;

@@ -154,14 +154,24 @@ final class Clocks {
    */
   private void dropIfDenied() {
     int faultsMax = context.committee().faultsMax();
-    long[] ceilingsMs = sortedMs(this::ceilingMs);
-    if (ceilingsMs.length <= faultsMax || passedMs() <= ceilingsMs[faultsMax]) {
+    long passedMs = passedMs();
+    if (countCeilingsUnder(ledgerOffsetMs) < faultsMax
+        || known().filter(member -> ceilingMs(member) < passedMs).count() <= faultsMax) {
       undeniedMicros = context.nowMicros();
     } else if (known().filter(this::hasDeniedAgain).count() > faultsMax) {
-      ledgerOffsetMs = offsetOf(ceilingsMs[faultsMax] - EARLY_MS);
+      ledgerOffsetMs = offsetOf(sortedMs(this::ceilingMs)[faultsMax] - EARLY_MS);
       Arrays.fill(passedOffsetsMs, Peers.LONG_AGO);
       isDenied = true;
     }
+  }
+
+  /** Of all peers, known or not. It reads no clock, so every tick can afford it. */
+  private int countCeilingsUnder(long offsetMs) {
+    int count = 0;
+    for (long ceilingOffsetMs : ceilingOffsetsMs) {
+      count += ceilingOffsetMs < offsetMs ? 1 : 0;
+    }
+    return count;
   }
 
   private boolean hasDeniedAgain(int member) {

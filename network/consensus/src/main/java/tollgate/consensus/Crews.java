@@ -41,6 +41,10 @@ final class Crews {
   int hand(List<Block> blocks) {
     Roster roster = rosters.get();
     int copies = COPIED_BYTES_MAX / blocks.stream().mapToInt(Block::sizeBytes).sum();
+    if (copies < sizeIn(context.groups().of(leader.getAsInt()))) {
+      // A short crew fails more often, and the leader cannot fetch what it has not heard of.
+      context.peers().send(leader.getAsInt(), new Blocks(Hop.LAST, blocks));
+    }
     int ownPlace = -1;
     for (int group = 0; group < context.groups().count(); group++) {
       int[] crew = draw(roster, group, Math.clamp(copies, SIZE_MIN, sizeIn(group)));

@@ -49,10 +49,12 @@ public final class Cut {
 
   private final Content content;
   private final Link link;
+  private final long sizeBytes;
 
   public Cut(Content content) {
     this.content = content;
     this.link = new Link(content.view, encode(new Encoder(256)).digest());
+    this.sizeBytes = content.blocks.stream().mapToLong(Block.Id::sizeBytes).sum();
   }
 
   static Cut decode(Decoder in) {
@@ -123,6 +125,6 @@ public final class Cut {
   }
 
   long sizeBytes() {
-    return content.blocks.stream().mapToLong(Block.Id::sizeBytes).sum();
+    return sizeBytes;
   }
 }

@@ -24,6 +24,7 @@ final class Forwarder {
   private final IntSupplier leader;
   private final Map<Block.Id, Block> waiting = new LinkedHashMap<>();
   private int ownTurnBytes;
+  private long hurriedMicros = Peers.LONG_AGO;
 
   Forwarder(Context context, IntSupplier leader) {
     this.context = context;
@@ -42,6 +43,19 @@ final class Forwarder {
             ? 0
             : context.pace().stretch(context.tuning().bundleMicros() + place * TURN_MICROS);
     context.loop().after(waitMicros, () -> sendIfAnyWaits(place, blocks));
+  }
+
+  /**
+   * Takes verified blocks for which a cut may be waiting. They go at once, unless others just have:
+   * a liar could otherwise turn each of its frames into one for every member.
+   */
+  void takeLate(List<Block> blocks) {
+    if (blocks.isEmpty() || context.microsSince(hurriedMicros) < TURN_MICROS) {
+      take(0, blocks);
+    } else {
+      hurriedMicros = context.nowMicros();
+      send(blocks);
+    }
   }
 
   /** Takes blocks that a neighbour has sent us, and so presumably to all the group. */

@@ -165,6 +165,18 @@ final class Lanes {
     return taken;
   }
 
+  /**
+   * Sends the blocks that voters may lack after a cut of ours, to forwarders. In the cut's own
+   * frame they would outgrow an idle link's window, and reach groups that have them.
+   */
+  void escort(Cut cut) {
+    List<Block> doubted = picker.toPublishAgain(cut);
+    if (!doubted.isEmpty()) {
+      context.counters().count("cuts_escorted");
+      routes.escort(doubted);
+    }
+  }
+
   void onProposal(Cut cut) {
     rosters.onCut(cut);
     ownLane.onProposal(cut);

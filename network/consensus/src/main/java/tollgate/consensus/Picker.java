@@ -33,11 +33,11 @@ final class Picker {
   private static final int FAILED_TERMS_MAX = 6;
 
   private static final int RECENT_CUTS = 8;
-  private static final long ATTACH_MICROS = 3_000_000;
+  private static final long DOUBT_MICROS = 3_000_000;
 
   /**
-   * A lane's blocks go with cuts once over one voter in so many has asked for them. On the word of
-   * one that had paused, every relay would send each of its group all blocks again.
+   * We publish a lane's blocks again once over one voter in so many has asked for them. On the word
+   * of one that had paused, we would send every group all blocks again.
    */
   private static final int ASKERS_PART = 10;
 
@@ -146,7 +146,7 @@ final class Picker {
 
   /** Notes the lanes whose blocks did not reach a voter. */
   void onWantBlocks(int voter, WantBlocks want) {
-    if (context.microsSince(askersSinceMicros) > ATTACH_MICROS) {
+    if (context.microsSince(askersSinceMicros) > DOUBT_MICROS) {
       askersSinceMicros = context.nowMicros();
       askersByLane.clear();
     }
@@ -165,15 +165,14 @@ final class Picker {
   }
 
   /**
-   * The blocks to send with the cut: those that others may lack, and all of a lane that keeps its
-   * blocks from voters, which would otherwise add a fetch to every view.
+   * The blocks of a cut that were published, but by a lane whose blocks have lately missed voters.
+   * Those would add a fetch to every view.
    */
-  List<Block> toAttach(List<Block> picked) {
-    return picked.stream()
-        .filter(
-            block ->
-                order.blocks().isUnshared(block)
-                    || context.microsSince(fetchedMicros[block.lane()]) < ATTACH_MICROS)
+  List<Block> toPublishAgain(Cut cut) {
+    return cut.blocks().stream()
+        .filter(id -> context.microsSince(fetchedMicros[id.lane()]) < DOUBT_MICROS)
+        .map(order.blocks()::get)
+        .filter(block -> block != null && !order.blocks().isUnshared(block))
         .toList();
   }
 

@@ -95,27 +95,16 @@ final class Proposer {
       sendToAll(proposal);
       return;
     }
-    List<Block> blocks =
-        mayGroupsLackBlocks()
-            ? order.blocks().getAll(proposal.cut().blocks()).orElseThrow()
-            : proposal.blocks();
     context
         .peers()
         .send(
-            roster.onDuty(Duty.PROPOSAL), proposal.carrying(proposal.certificates(), blocks, true));
+            roster.onDuty(Duty.PROPOSAL),
+            proposal.carrying(proposal.certificates(), proposal.blocks(), true));
     forward(context.self(), proposal, roster);
     if (!proposal.certificates().isEmpty()) {
       context.peers().sendToAll(proposal.carrying(proposal.certificates(), List.of(), false));
     }
     relayed.add(new Sent(proposal, context.nowMicros()));
-  }
-
-  /**
-   * A leader seldom fails alone, and each forwarder that fails with it costs its group a bundle. So
-   * relays are sent all of a cut's blocks, and pass on those that they had not got themselves.
-   */
-  private boolean mayGroupsLackBlocks() {
-    return order.certificates().hasFailedSinceFinal();
   }
 
   /** On thin links a voter lacks large blocks because they are still on their way. */
@@ -140,9 +129,7 @@ final class Proposer {
     if (place >= 0 && forwardedViews.add(view)) {
       forwardedViews.headSet(order.chain().tip().cut().view()).clear();
       List<Block> held = verifiedBlocks(proposal);
-      List<Block> lacking =
-          mayGroupsLackBlocks() ? held.stream().filter(order.blocks()::isUnshared).toList() : held;
-      Proposal own = proposal.carrying(List.of(), lacking, false);
+      Proposal own = proposal.carrying(List.of(), held, false);
       context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand) {
@@ -239,9 +226,9 @@ final class Proposer {
     dueMicros = proposedMicros + (picker.isFull(cut) ? paceMicros / 4 : paceMicros);
     context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
+    List<Block> unshared = blocks.stream().filter(order.blocks()::isUnshared).toList();
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
-    return Optional.of(
-        new Proposal(cut, signature, justification, picker.toAttach(blocks), false, mandate));
+    return Optional.of(new Proposal(cut, signature, justification, unshared, false, mandate));
   }
 
   /**

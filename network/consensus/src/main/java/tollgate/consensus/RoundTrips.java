@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Ask;
 
 /**
@@ -48,6 +49,9 @@ final class RoundTrips {
   private long finalMicros;
   private long quorumMicros;
 
+  /** What has been found since the last tick. */
+  private @Nullable Boolean isCutOff;
+
   RoundTrips(Context context) {
     this.context = context;
     startMicros = context.nowMicros();
@@ -73,6 +77,14 @@ final class RoundTrips {
     if (stalledMicros < PAUSE_MICROS + UNHEARD_MICROS || quorumMicros > USUAL_MICROS) {
       return false;
     }
+    // A door asks for each request, and it is in a stall that those pile up.
+    if (isCutOff == null) {
+      isCutOff = lacksQuorumAfter(stalledMicros);
+    }
+    return isCutOff;
+  }
+
+  private boolean lacksQuorumAfter(long stalledMicros) {
     IntStream inReach =
         stalledMicros < STALL_MICROS + OVERDUE_MICROS
             ? inReachWithin(MICROS_MAX).filter(peer -> !isSilent(peer))
@@ -87,6 +99,7 @@ final class RoundTrips {
   }
 
   void onTick(boolean isVoting, long newestFinalView) {
+    isCutOff = null;
     if (newestFinalView != finalView || !isVoting) {
       finalView = newestFinalView;
       finalMicros = context.nowMicros();

@@ -14,6 +14,9 @@ import tollgate.consensus.Message.Hop;
 final class Routes {
   private static final int SMALL_BYTES_MAX = 4 << 10;
 
+  /** In each group. If all pass nothing on, the leader must answer each of its voters. */
+  private static final int ESCORTS = 3;
+
   private final Context context;
   private final Supplier<Roster> roster;
   private final LongSupplier view;
@@ -76,12 +79,28 @@ final class Routes {
    * what it already holds, so this reaches just the groups that missed them.
    */
   void publishAgain(List<Block> blocks) {
+    if (!isDirect()) {
+      context.peers().sendAgain(new int[] {leader()}, new Blocks(Hop.LAST, blocks));
+    }
+    sendAgain(blocks, 1);
+  }
+
+  /** Sends the same way, as the leader, the blocks of a cut that voters may lack. */
+  void escort(List<Block> blocks) {
+    sendAgain(blocks, ESCORTS);
+  }
+
+  private void sendAgain(List<Block> blocks, int forwardersEach) {
     if (isDirect()) {
       context.peers().sendAgainToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
-    context.peers().sendAgain(new int[] {leader()}, new Blocks(Hop.LAST, blocks));
-    int[] forwarders = IntStream.range(0, context.groups().count()).map(this::anyOf).toArray();
+    int groups = context.groups().count();
+    int[] forwarders =
+        IntStream.range(0, forwardersEach * groups)
+            .map(i -> anyOf(i % groups))
+            .distinct()
+            .toArray();
     context.peers().sendAgain(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
   }
 
@@ -96,7 +115,8 @@ final class Routes {
   void passOn(int sender, Blocks message, List<Block> news) {
     switch (message.hop()) {
       case TO_LEADER -> {}
-      case TO_CREW, TO_FORWARDER -> forwarder.take(message.place(), news);
+      case TO_CREW -> forwarder.take(message.place(), news);
+      case TO_FORWARDER -> forwarder.takeLate(news);
       case TO_SPONSOR -> {
         if (!news.isEmpty()) {
           publish(news);

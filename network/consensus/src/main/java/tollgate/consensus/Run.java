@@ -158,7 +158,9 @@ final class Run implements Recovery.Progress {
       }
       case Message.Blocks blocks -> {
         lanes.onBlocks(peer, blocks);
-        advance();
+        if (chain.backlogCuts() > 0 || agreement.awaitsBlocks()) {
+          advance();
+        }
       }
       case Message.Cuts cuts -> {
         lanes.gaps().onCuts(peer, cuts);

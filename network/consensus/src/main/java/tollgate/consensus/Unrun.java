@@ -4,7 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tollgate.codec.Hash;
 
 /**
  * The cuts that are ordered and have yet to run. They decide which blocks may follow, so that every
@@ -34,6 +39,9 @@ final class Unrun {
   private final Order order;
   private final Deque<FinalCut> delivered = new ArrayDeque<>();
 
+  /** Recent cuts in which we have found no block that may end the epoch. That never changes. */
+  private final NavigableMap<Long, Hash> clearedByView = new TreeMap<>();
+
   Unrun(Context context, Application application, Order order) {
     this.context = context;
     this.application = application;
@@ -59,7 +67,8 @@ final class Unrun {
             .pathTo(parent)
             .map(path -> after(path, Allowance::ofVoter))
             .orElseGet(Allowance::none);
-    return cut.blocks().stream().allMatch(id -> left.take(id.lane(), id.sizeBytes()));
+    return left.fitsPool(cut.sizeBytes())
+        || cut.blocks().stream().allMatch(id -> left.take(id.lane(), id.sizeBytes()));
   }
 
   /** What we may propose after some open cuts. */
@@ -69,8 +78,9 @@ final class Unrun {
 
   /** Whether an honest leader may have to leave our next block out. */
   boolean mayHoldBack(long blockBytes) {
+    Allowance left = owing(List.of(), Allowance::ofLane);
     return application.hasEpochEnded()
-        || !owing(List.of(), Allowance::ofLane).take(context.self(), blockBytes);
+        || !(left.fitsPool(blockBytes) || left.take(context.self(), blockBytes));
   }
 
   private interface Rule {
@@ -86,8 +96,10 @@ final class Unrun {
     return application.hasEpochEnded()
         || undelivered(openPath)
             .filter(cut -> cut.height() >= certified)
-            .anyMatch(cut -> order.blocks().getAll(cut.blocks()).map(this::mayBeLast).orElse(true))
-        || waitingToRun().anyMatch(it -> it.cut().height() >= certified && mayBeLast(it.blocks()));
+            .anyMatch(cut -> mayBeLast(cut, () -> order.blocks().getAll(cut.blocks())))
+        || waitingToRun()
+            .filter(it -> it.cut().height() >= certified)
+            .anyMatch(it -> mayBeLast(it.cut(), () -> Optional.of(it.blocks())));
   }
 
   private Allowance owing(List<Cut> openPath, Rule rule) {
@@ -96,7 +108,7 @@ final class Unrun {
         rule.of(application.capacity(), context.committee().size(), application.queuedBytes());
     Stream.concat(undelivered(openPath), waitingToRun().map(FinalCut::cut))
         .filter(cut -> cut.height() > certified)
-        .forEach(cut -> cut.blocks().forEach(id -> left.count(id.lane(), id.sizeBytes())));
+        .forEach(left::count);
     return left;
   }
 
@@ -110,7 +122,17 @@ final class Unrun {
     return delivered.stream().filter(it -> it.cut().height() > executed);
   }
 
-  private boolean mayBeLast(List<Block> blocks) {
-    return blocks.stream().anyMatch(application::mayEndEpoch);
+  private boolean mayBeLast(Cut cut, Supplier<Optional<List<Block>>> blocks) {
+    if (cut.hash().equals(clearedByView.get(cut.view()))) {
+      return false;
+    }
+    if (blocks.get().filter(it -> it.stream().noneMatch(application::mayEndEpoch)).isEmpty()) {
+      return true;
+    }
+    clearedByView.put(cut.view(), cut.hash());
+    if (clearedByView.size() > Chain.LOOKAHEAD_CUTS) {
+      clearedByView.pollFirstEntry();
+    }
+    return false;
   }
 }

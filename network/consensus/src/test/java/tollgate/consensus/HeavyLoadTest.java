@@ -59,12 +59,12 @@ final class HeavyLoadTest {
   }
 
   @Test
-  void blocksGoWithCutsOnlyIfManyVotersHaveHadToAskForThem() {
-    assertThat(attachedAfterRequestsFrom(4)).isZero();
-    assertThat(attachedAfterRequestsFrom(5)).isPositive();
+  void aLeaderPublishesBlocksAgainOnlyIfManyVotersHaveHadToAskForThem() {
+    assertThat(escortedAfterRequestsFrom(4)).isZero();
+    assertThat(escortedAfterRequestsFrom(5)).isPositive();
   }
 
-  private static long attachedAfterRequestsFrom(int voters) {
+  private static long escortedAfterRequestsFrom(int voters) {
     Cluster cluster = ready(40);
     Cluster.Member leader = cluster.leader();
     Cluster.Member owner = cluster.get((leader.index + 1) % 40);
@@ -80,7 +80,8 @@ final class HeavyLoadTest {
     }
     owner.submit(8 << 10);
     cluster.assertAllServed();
-    return proposals.stream().mapToLong(it -> it.blocks().size()).sum();
+    assertThat(proposals).allMatch(it -> it.blocks().isEmpty());
+    return leader.consensus.status().counters().getOrDefault("cuts_escorted", 0L);
   }
 
   private static long longestWaitMs(int capacity, int bytesPerSecond) {

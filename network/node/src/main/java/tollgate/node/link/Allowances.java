@@ -98,12 +98,19 @@ final class Allowances {
       return;
     }
     repaidMicros += elapsedMicros;
+    long allMicros = elapsedMicros * all.percent() / 100;
+    // As a rule all that is owed can be paid, and then nothing needs sorting.
     long partMicros =
         Math.min(
-            elapsedMicros * each.percent() / 100, equalPart(elapsedMicros * all.percent() / 100));
-    Arrays.setAll(debtsMicros, sender -> Math.max(0, debtsMicros[sender] - partMicros));
-    totalMicros = Arrays.stream(debtsMicros).sum();
-    debtors = (int) Arrays.stream(debtsMicros).filter(debt -> debt > 0).count();
+            elapsedMicros * each.percent() / 100,
+            totalMicros <= allMicros ? allMicros : equalPart(allMicros));
+    totalMicros = 0;
+    debtors = 0;
+    for (int sender = 0; sender < debtsMicros.length; sender++) {
+      debtsMicros[sender] = Math.max(0, debtsMicros[sender] - partMicros);
+      totalMicros += debtsMicros[sender];
+      debtors += debtsMicros[sender] > 0 ? 1 : 0;
+    }
   }
 
   /** The most that each debtor can have of some time, given that small debts take less. */
