@@ -2,6 +2,8 @@ package tollgate.codec;
 
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * A few numbers for each recently used hash, in flat arrays, so a use leaves the collector nothing
@@ -26,6 +28,10 @@ public final class RecentRows {
   private Generation young;
   private Generation old;
 
+  // Written so that the compiler keeps the loads.
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
+
   public RecentRows(int rowsMin, int fields) {
     this.rowsMin = rowsMin;
     this.width = KEY_WORDS + fields;
@@ -41,6 +47,22 @@ public final class RecentRows {
   /** Its row, whose fields are zero if it is new. */
   public int open(Hash key) {
     return lookUp(key, /* mayAdd= */ true);
+  }
+
+  /** Warms the cache for the keys of some items, which are about to be looked up. */
+  public <T> void prefetch(List<T> items, Function<T, Hash> keyOf) {
+    int[] places = new int[items.size()];
+    for (int i = 0; i < places.length; i++) {
+      Hash key = keyOf.apply(items.get(i));
+      places[i] = (int) mix(key.w0(), key.w1(), key.w2(), key.w3());
+    }
+    long sum = 0;
+    for (int place : places) {
+      int row = place & (young.tags.length - 1);
+      sum += young.tags[row] + old.tags[place & (old.tags.length - 1)];
+      sum += young.words[row * width] + young.words[row * width + width - 1];
+    }
+    loaded = sum;
   }
 
   public long get(int row, int field) {

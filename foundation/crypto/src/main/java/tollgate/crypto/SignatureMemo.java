@@ -1,6 +1,7 @@
 package tollgate.crypto;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class SignatureMemo {
   /** Marks those that are known to be valid, and returns the places of those that are not known. */
   private synchronized BitSet recall(Hash[] names, BitSet valid) {
     BitSet unknown = new BitSet(names.length);
+    verdicts.prefetch(Arrays.asList(names), name -> name);
     for (int place = 0; place < names.length; place++) {
       int row = verdicts.find(names[place]);
       if (row == RecentRows.ABSENT) {

@@ -213,6 +213,7 @@ public final class Receipts {
     List<Receipt> receipts = cut.record().receipts();
     fresh.put(height, cut);
     fresh.keySet().removeIf(older -> older <= height - FRESH_CUTS);
+    recent.prefetch(receipts, Receipt::id);
     for (int i = 0; i < receipts.size(); i++) {
       int row = recent.open(receipts.get(i).id());
       recent.set(row, HEIGHT, height);

@@ -1,5 +1,6 @@
 package tollgate.validator.door;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -43,6 +44,7 @@ final class Bookkeeper {
 
   /** An entry whose window has closed may be an old one, sent again to burden its payer. */
   void onOthersBlock(CheckedBlock block) {
+    gate.prefetch(block.entries());
     for (Entry entry : block.entries()) {
       if (entry.authorized().deployment().window().untilMs() >= executor.executedTimeMs()) {
         gate.onEntered(unconfirmedClaimOf(entry), block.lane());
@@ -72,23 +74,24 @@ final class Bookkeeper {
     }
     Map<Hash, Integer> unjudged = unjudgedIn(cut);
     Set<Hash> loaded = new LinkedHashSet<>();
-    for (CheckedBlock block : cut.blocks()) {
-      for (Entry entry : block.entries()) {
-        Hash id = entry.id();
-        Optional<Claim> flown =
-            cut.applied().queue().putOff().contains(id)
-                ? gate.onQueued(id)
-                : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
-        if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-          Claim claim =
-              flown
-                  .filter(it -> it.payer().equals(entry.authorized().payer()))
-                  .orElseGet(() -> claimOf(entry));
-          Receipt run = ran.remove(id);
-          onJudged(claim, run, overdrawn.contains(id));
-          if (run == null || claim.isDear()) {
-            loaded.add(claim.payer());
-          }
+    List<Entry> entries = new ArrayList<>(cut.applied().receipts().size());
+    cut.blocks().forEach(block -> entries.addAll(block.entries()));
+    gate.prefetch(entries);
+    for (Entry entry : entries) {
+      Hash id = entry.id();
+      Optional<Claim> flown =
+          cut.applied().queue().putOff().contains(id)
+              ? gate.onQueued(id)
+              : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
+      if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
+        Claim claim =
+            flown
+                .filter(it -> it.payer().equals(entry.authorized().payer()))
+                .orElseGet(() -> claimOf(entry));
+        Receipt run = ran.remove(id);
+        onJudged(claim, run, overdrawn.contains(id));
+        if (run == null || claim.isDear()) {
+          loaded.add(claim.payer());
         }
       }
     }

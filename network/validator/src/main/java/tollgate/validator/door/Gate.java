@@ -3,14 +3,17 @@ package tollgate.validator.door;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.RecentRows;
 import tollgate.host.Host;
 import tollgate.validator.door.Connections.Turn;
+import tollgate.validator.execution.Entry;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
@@ -33,9 +36,25 @@ final class Gate {
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
   static final long LOST_MICROS = 10_000_000;
 
-  private record Flight(Claim claim, int rank, boolean isOurs, long sinceMicros, BitSet copiers) {}
+  private static final class Flight {
+    final Claim claim;
+    final int rank;
+    final boolean isOurs;
+    final long sinceMicros;
 
-  private record Landed(Flight flight, long height) {}
+    /** The lanes that have brought copies, once any has. */
+    @Nullable BitSet copiers;
+
+    /** That of the cut that ran it, once one has. */
+    long height;
+
+    Flight(Claim claim, int rank, boolean isOurs, long sinceMicros) {
+      this.claim = claim;
+      this.rank = rank;
+      this.isOurs = isOurs;
+      this.sinceMicros = sinceMicros;
+    }
+  }
 
   final Shares shares;
   final Backlog backlog;
@@ -57,7 +76,7 @@ final class Gate {
   /** For each deployment that was shed here as a stranger's, the time from which it is not one. */
   private final RecentRows welcomeMicros = new RecentRows(STRANGERS_IDS_MIN, 1);
 
-  private final Queue<Landed> uncertified = new ArrayDeque<>();
+  private final Queue<Flight> uncertified = new ArrayDeque<>();
   private final long[] checking = new long[Shares.RANKS];
   private long checkingRetries;
   private long ranHeight;
@@ -200,6 +219,12 @@ final class Gate {
     }
   }
 
+  /** Warms the cache for entries that are about to be counted. */
+  void prefetch(List<Entry> entries) {
+    shares.prefetch(entries);
+    executed.prefetch(entries, Entry::id);
+  }
+
   boolean isUnderWay(Hash id) {
     return unexecuted.containsKey(id);
   }
@@ -211,7 +236,7 @@ final class Gate {
       onCopy(earlier, lane);
     } else if (executed.find(claim.id()) == RecentRows.ABSENT && !queued.containsKey(claim.id())) {
       int rank = shares.rankOf(claim);
-      unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now(), new BitSet(0)));
+      unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now()));
       shares.countPending(claim, 1);
       backlog.add(rank, claim.cost(), lane == self);
       if (lane == self && isRetry(claim.id())) {
@@ -232,8 +257,8 @@ final class Gate {
     if (flight.isEmpty()) {
       return Optional.empty();
     }
-    uncertified.add(new Landed(flight.get(), height));
-    return Optional.of(flight.get().claim());
+    land(flight.get(), height);
+    return Optional.of(flight.get().claim);
   }
 
   /**
@@ -244,15 +269,20 @@ final class Gate {
     executed.open(id);
     Optional<Flight> flight = take(id);
     flight.ifPresent(it -> queued.put(id, it));
-    return flight.map(Flight::claim);
+    return flight.map(it -> it.claim);
   }
 
   /** A cut has begun or refused a deployment, which may have been queued. */
   void onDequeued(Hash id, long height) {
     Flight flight = queued.isEmpty() ? null : queued.remove(id);
     if (flight != null) {
-      uncertified.add(new Landed(flight, height));
+      land(flight, height);
     }
+  }
+
+  private void land(Flight flight, long height) {
+    flight.height = height;
+    uncertified.add(flight);
   }
 
   /** A cut that became final then has run. Only the first word of each counts. */
@@ -283,10 +313,10 @@ final class Gate {
 
   void onCertified(long height) {
     forgetLost();
-    while (!uncertified.isEmpty() && uncertified.element().height() <= height) {
-      Flight flight = uncertified.remove().flight();
+    while (!uncertified.isEmpty() && uncertified.element().height <= height) {
+      Flight flight = uncertified.remove();
       release(flight);
-      backlog.onCertified(flight.claim().cost(), flight.isOurs(), now() - flight.sinceMicros());
+      backlog.onCertified(flight.claim.cost(), flight.isOurs, now() - flight.sinceMicros);
     }
   }
 
@@ -295,7 +325,7 @@ final class Gate {
     while (!unexecuted.isEmpty()) {
       forgetOldest();
     }
-    uncertified.forEach(landed -> release(landed.flight()));
+    uncertified.forEach(this::release);
     uncertified.clear();
     queued.values().forEach(this::release);
     queued.clear();
@@ -303,11 +333,14 @@ final class Gate {
 
   /** A copy takes no room from anyone who is within their share. */
   private void onCopy(Flight first, int lane) {
-    takeSpareRoom(Math.max(first.rank(), Shares.FIRST_RANK_PAST_SHARE), first.claim().excess());
-    first.copiers().set(lane);
+    takeSpareRoom(Math.max(first.rank, Shares.FIRST_RANK_PAST_SHARE), first.claim.excess());
+    if (first.copiers == null) {
+      first.copiers = new BitSet();
+    }
+    first.copiers.set(lane);
     // Liars hold under a third of the lanes, and an honest client may fail over once more.
-    if (first.copiers().cardinality() > lanes / 3 + 1) {
-      shares.onCopied(first.claim().payer());
+    if (first.copiers.cardinality() > lanes / 3 + 1) {
+      shares.onCopied(first.claim.payer());
     }
   }
 
@@ -321,12 +354,11 @@ final class Gate {
   }
 
   private void forgetLost() {
-    while (!queued.isEmpty()
-        && now() - queued.firstEntry().getValue().sinceMicros() > LOST_MICROS) {
+    while (!queued.isEmpty() && now() - queued.firstEntry().getValue().sinceMicros > LOST_MICROS) {
       release(queued.pollFirstEntry().getValue());
     }
     while (!unexecuted.isEmpty()
-        && now() - unexecuted.firstEntry().getValue().sinceMicros() > LOST_MICROS) {
+        && now() - unexecuted.firstEntry().getValue().sinceMicros > LOST_MICROS) {
       forgetOldest();
     }
   }
@@ -338,13 +370,13 @@ final class Gate {
   private Optional<Flight> take(Hash id) {
     Flight flight = unexecuted.remove(id);
     if (flight != null) {
-      shares.countPending(flight.claim(), -1);
+      shares.countPending(flight.claim, -1);
     }
     return Optional.ofNullable(flight);
   }
 
   private void release(Flight flight) {
-    backlog.add(flight.rank(), -flight.claim().cost(), flight.isOurs());
+    backlog.add(flight.rank, -flight.claim.cost(), flight.isOurs);
   }
 
   private long now() {

@@ -1,9 +1,11 @@
 package tollgate.validator.door;
 
+import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.codec.RecentRows;
 import tollgate.host.Loop;
+import tollgate.validator.execution.Entry;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -59,6 +61,10 @@ final class Shares {
 
   Shares(Loop loop) {
     this.loop = loop;
+  }
+
+  void prefetch(List<Entry> entries) {
+    payers.prefetch(entries, entry -> entry.authorized().payer());
   }
 
   int rankOf(Claim claim) {
