@@ -11,7 +11,7 @@
 
 **Fix.** The ledger [queues what a cut has no time for](../binding-finality.md).
 
-**A later doubt.** A model tester sent 900 calls with windows of 4 s, and 252 were refused as `expired`. No record of that run says when they became final. Such a burst in `FinalQueueTest` expires only those that became final too late, which is what doors that hold a burst back bring about. But reading every way to `expired` found two where the ledger's own lack of time led there: a delayed call whose imports a cut had no time to load (2 of 8 expired in the test), and a program whose open names it had no time to read. Both are now queued. Only a wait for the payer's own funds, or for an import that has yet to become final, still ends with the window.
+**A later doubt.** A model tester sent 900 calls with windows of 4 s, and 252 were refused as `expired`. No record of that run says when they became final. Such a burst in `FinalQueueTest` expires only those that became final too late, which is what doors that hold a burst back bring about. On four real validators, 790 of 900 such calls were seen final in time, and all 790 ran. But reading every way to `expired` found two where the ledger's own lack of time led there: a delayed call whose imports a cut had no time to load (2 of 8 expired in the test), and a program whose open names it had no time to read. Both are now queued. Only a wait for the payer's own funds, or for an import that has yet to become final, still ends with the window.
 
 The rest of this page is about rules 7.
 
