@@ -39,6 +39,14 @@ public interface Workers {
     forEach(2, job -> (job == 0 ? first : second).run());
   }
 
+  /** Whether other threads would save more than waking them costs, for so many deployments. */
+  default boolean helpWith(int deployments) {
+    return false;
+  }
+
+  /** Lets another thread begin a job now, if there is one. The job may also never be run. */
+  default void offer(Runnable job) {}
+
   /** A job for the numbers from one up to, but without, another. */
   interface RangeJob {
     void run(int from, int to);

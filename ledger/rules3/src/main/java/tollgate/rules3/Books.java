@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
@@ -59,7 +60,7 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, CheckedCut cut, Workers workers) {
+  public Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers) {
     if (cut.timeMs() < rules.fromMs()) {
       throw new UnsupportedRulesException(
           "cut "
@@ -68,7 +69,7 @@ record Books(
               + "release 0.3.0 until it has a snapshot from five minutes past rules3FromMs, or start "
               + "with no data folder while the other validators have one.");
     }
-    return new CutRun(this, previous, cut).apply(workers);
+    return previous -> new CutRun(this, previous, cut).apply(workers);
   }
 
   @Override

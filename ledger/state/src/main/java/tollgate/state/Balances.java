@@ -76,16 +76,22 @@ public final class Balances implements Purses {
     int[] payees = numbersOf(given);
     long[] debits = sums(taken, payers);
     long[] credits = sums(given, payees);
-    findKeysFrom(known);
-    int moved = 0;
-    for (int purse = 0; purse < purses.size(); purse++) {
-      if (debits[purse] != 0 || credits[purse] != 0) {
-        keys[moved] = keys[purse];
-        debits[moved] = debits[purse];
-        credits[moved++] = credits[purse];
-      }
+    readFrom(known);
+    Hash[] changed = new Hash[purses.size()];
+    long[] before = new long[changed.length];
+    long[] after = new long[changed.length];
+    int count = 0;
+    for (int purse = 0; purse < changed.length; purse++) {
+      changed[count] = keys[purse];
+      before[count] = balances[purse];
+      after[count] = Store.moved(balances[purse], debits[purse], credits[purse]);
+      count += after[count] == before[count] ? 0 : 1;
     }
-    store.moveAllAt(Arrays.copyOf(keys, moved), debits, credits, workers);
+    store.setAllAt(
+        Arrays.copyOf(changed, count),
+        Arrays.copyOf(before, count),
+        Arrays.copyOf(after, count),
+        workers);
   }
 
   private int[] numbersOf(List<Amount> amounts) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -136,8 +137,9 @@ record Books(
   }
 
   @Override
-  public Applied apply(Checkpoint previous, CheckedCut cut, Workers workers) {
-    return new CutRun(this, previous, cut, workers).apply();
+  public Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers) {
+    store.defer(cut.height());
+    return new CutRun(this, cut, workers).run()::seal;
   }
 
   @Override

@@ -24,12 +24,8 @@ import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Call;
-import tollgate.protocol.Checkpoint;
-import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
-import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
 import tollgate.runtime.Services;
 
@@ -52,7 +48,6 @@ final class CutRun {
   private final Books books;
   private final boolean isQueueLong;
   private final CheckedCut cut;
-  private final Checkpoint previous;
   private final Workers workers;
   private final Pricing pricing;
   private final DirectCalls direct;
@@ -73,13 +68,12 @@ final class CutRun {
   /** Those that no run keeps: of refusals, of what is queued and of direct calls. */
   private final List<KeptId> idsToKeep = new ArrayList<>();
 
-  CutRun(Books books, Checkpoint previous, CheckedCut cut, Workers workers) {
+  CutRun(Books books, CheckedCut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), books.rules().cutSize().deploymentsMax());
     this.books = books;
     this.cut = cut;
     this.isQueueLong =
         books.queuedBytes().values().stream().mapToLong(it -> it).sum() > LONG_QUEUE_BYTES;
-    this.previous = previous;
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
@@ -88,7 +82,7 @@ final class CutRun {
     this.started = HashMap.newHashMap(entries);
   }
 
-  Applied apply() {
+  RunCut run() {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
     if (books.has(RATIONS_DELAYED_IMPORTS)) {
@@ -113,24 +107,19 @@ final class CutRun {
     Outcome outcome = run(order, rulings, standing, entries.surplus());
     direct.wakeEstates(outcome.progress(), workers);
 
-    EncodedReceipts receipts =
-        new EncodedReceipts(receipts(direct.progressWith(outcome.progress())), workers);
-    ReceiptTree tree = receipts.tree(previous.receiptsRoot(), workers);
+    List<Receipt> receipts = receipts(direct.progressWith(outcome.progress()));
     writeDown(receipts, outcome.changes());
-    Checkpoint checkpoint =
-        new Checkpoint(
-            cut.height(),
-            previous.hash(),
-            cut.hash(),
-            cut.timeMs(),
-            books.store().commit(),
-            tree.root(),
-            previous.receiptCount() + receipts.size(),
-            outcome.pairings(),
-            checkedSupply(previous.supply(), outcome.totals(), receipts));
-    QueueLoad queue = new QueueLoad(books.queuedBytes(), putOff);
-    return new Applied(
-        checkpoint, receipts, tree, dropped, hasCarriedWork(), outcome.ticks(), queue);
+    return new RunCut(
+        books.store(),
+        workers,
+        cut,
+        receipts,
+        dropped,
+        outcome.pairings(),
+        totalsWith(outcome.totals()),
+        hasCarriedWork(),
+        outcome.ticks(),
+        new QueueLoad(books.queuedBytes(), putOff));
   }
 
   /** One that waits loses its place with its keys. It gets a receipt only if it has had a first. */
@@ -470,22 +459,12 @@ final class CutRun {
     books.programs().prune(cut.timeMs());
   }
 
-  private Supply checkedSupply(Supply before, Outcome.Totals totals, List<Receipt> receipts) {
+  private RunCut.Totals totalsWith(Outcome.Totals machine) {
     Services.Totals services = books.services().totals();
-    Supply supply =
-        new Supply(
-            before.genesis(),
-            books.store().purseTotal(),
-            totals.held() + services.held(),
-            totals.spent() + services.spent());
-    Invariant.check(supply.isConserved(), "genesis supply = purses + held + spent");
-    Invariant.check(
-        supply.spent() == totals.reductions() + services.reductions(), "tokens spent = reductions");
-    long burnt = 0;
-    for (Receipt receipt : receipts) {
-      burnt += receipt.movements().burnt();
-    }
-    Invariant.check(burnt == supply.spent() - before.spent(), "receipts show all that was spent");
-    return supply;
+    return new RunCut.Totals(
+        books.store().purseTotal(),
+        machine.held() + services.held(),
+        machine.spent() + services.spent(),
+        machine.reductions() + services.reductions());
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -26,7 +27,11 @@ import tollgate.runtime.asset.AssetRecords;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
-  Applied apply(Checkpoint previous, CheckedCut cut, Workers workers);
+  /**
+   * Does all of a cut that the next one needs. What it returns does the rest, given the checkpoint
+   * before. Any thread may call that while the next cut runs.
+   */
+  Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers);
 
   Receipt dryRun(Checkpoint last, Call call);
 

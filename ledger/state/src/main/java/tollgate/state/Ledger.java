@@ -1,10 +1,13 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -120,6 +123,17 @@ public final class Ledger implements Contracts {
   }
 
   /**
+   * The same results for some cuts in a row, sooner if {@code workers} can spare a thread to seal
+   * each while the next one runs.
+   *
+   * @param onSealed hears of each in order, on any thread. It may call {@link #checkpoint}, {@link
+   *     #save} and {@link #view}, which then are of that cut, and nothing else
+   */
+  public void applyAll(List<CheckedCut> cuts, Workers workers, Consumer<Applied> onSealed) {
+    applyUnder(rules(), cuts, workers, onSealed);
+  }
+
+  /**
    * Brings the state to the next version of the rules, and runs the cut as their first.
    *
    * @throws UnsupportedRulesException if the rulebook lacks them, and then nothing has changed
@@ -184,16 +198,48 @@ public final class Ledger implements Contracts {
   }
 
   private Applied applyUnder(Rules rules, CheckedCut cut, Workers workers) {
-    Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
-    Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
+    List<Applied> applied = new ArrayList<>(1);
+    applyUnder(rules, List.of(cut), workers, applied::add);
+    return applied.getFirst();
+  }
+
+  private void applyUnder(
+      Rules rules, List<CheckedCut> cuts, Workers workers, Consumer<Applied> onSealed) {
+    Store store = commons.store();
+    long height = checkpoint.height();
+    long timeMs = checkpoint.timeMs();
+    Seal last = new Seal(() -> {});
+    store.prefetchWith(workers);
+    try {
+      for (CheckedCut cut : cuts) {
+        Invariant.check(cut.height() == ++height, "cuts are applied in order");
+        Invariant.check(cut.timeMs() >= timeMs, "cut time never goes back");
+        timeMs = cut.timeMs();
+        Function<Checkpoint, Applied> rest = engine().run(cut, workers);
+        last.run();
+        last = new Seal(() -> onSealed.accept(seal(rules, cut, rest)));
+        store.handOver(last);
+        // Rules 3 leave all of their work to the seal.
+        if (height < cuts.getLast().height() && rules instanceof GatedRules) {
+          workers.offer(last::attempt);
+        }
+      }
+    } finally {
+      // No other thread may still write once this one has left.
+      last.attempt();
+    }
+    last.run();
+    store.flush();
+    store.prefetchWith(Workers.NONE);
+    storageUse = engine().storageUse();
+  }
+
+  private Applied seal(Rules rules, CheckedCut cut, Function<Checkpoint, Applied> rest) {
     commons.store().beginHeight(cut.height());
-    commons.store().prefetchWith(workers);
-    Applied applied = engine().apply(checkpoint, cut, workers).under(rules.version());
-    commons.store().prefetchWith(Workers.NONE);
+    Applied applied = rest.apply(checkpoint).under(rules.version());
     holds.onCut(checkpoint, applied.checkpoint(), rules);
     commons.store().endHeight();
     checkpoint = applied.checkpoint();
-    storageUse = engine().storageUse();
     return applied;
   }
 

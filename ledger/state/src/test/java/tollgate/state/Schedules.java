@@ -28,6 +28,21 @@ public final class Schedules implements Workers {
   }
 
   @Override
+  public boolean helpWith(int deployments) {
+    return true;
+  }
+
+  /** It is done at once, or beside the caller, or left to the caller. */
+  @Override
+  public void offer(Runnable job) {
+    switch (random.nextInt(4)) {
+      case 0 -> job.run();
+      case 1 -> {}
+      default -> Thread.ofPlatform().start(job);
+    }
+  }
+
+  @Override
   public void forEachSmall(int count, IntConsumer job) {
     forEach(count, job);
   }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import tollgate.codec.Workers;
 import tollgate.host.Loop;
 
 /** The threads of one run of one process. A restart takes a new loop. */
@@ -20,6 +21,7 @@ public final class FakeLoop implements Loop {
       Stream.generate(Line::new).limit(busyUntilMicros.length).toList();
   private ToLongFunction<Object> resultMicros = _ -> 0;
   private long taskMicros;
+  private Workers assistants = Workers.NONE;
   private ToLongFunction<Worker> jobMicros;
   private Consumer<RuntimeException> onFailure =
       failure -> {
@@ -56,6 +58,15 @@ public final class FakeLoop implements Loop {
 
   public void setClockSkewMicros(long clockSkewMicros) {
     this.clockSkewMicros = clockSkewMicros;
+  }
+
+  public void setAssistants(Workers assistants) {
+    this.assistants = assistants;
+  }
+
+  @Override
+  public Workers assistants() {
+    return assistants;
   }
 
   public boolean isAlive() {

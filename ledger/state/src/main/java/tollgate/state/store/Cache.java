@@ -52,9 +52,17 @@ final class Cache extends Sweep {
   @Nullable Node child(Node parent, int index) {
     Node child = load(parent, index);
     if (child != null) {
-      child.credit = child instanceof Branch ? BRANCH_CREDIT : 1;
+      noteUse(child);
     }
     return child;
+  }
+
+  /** Any thread may, since a race only moves an eviction. Most write nothing that others read. */
+  static void noteUse(Node node) {
+    byte credit = node instanceof Branch ? BRANCH_CREDIT : 1;
+    if (node.credit != credit) {
+      node.credit = credit;
+    }
   }
 
   @Nullable Node load(Node parent, int index) {

@@ -173,6 +173,11 @@ abstract sealed class Node permits Branch, Page, Payload {
     return saved;
   }
 
+  /** After {@link #loaded} found none: whether there is one, or may just have been. */
+  final boolean wasUnloaded(int index) {
+    return links[2 * index] != NOWHERE;
+  }
+
   /** Starts reading a child that is only on the disk. */
   final void expect(int index, NodeLog log) {
     if (loaded(index) == null && links[2 * index] != NOWHERE) {

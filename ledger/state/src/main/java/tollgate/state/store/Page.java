@@ -5,6 +5,7 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -159,6 +160,17 @@ final class Page extends Node {
     return hasChild(at)
         ? Objects.requireNonNull(peek(childrenBefore(at), log)).body
         : Entry.inlineBlob(body, at);
+  }
+
+  /** The same for one that is in a child, unless that is only on the disk. */
+  byte @Nullable [] loadedBlobAt(int at) {
+    Node payload = loaded(childrenBefore(at));
+    return payload == null ? null : payload.body;
+  }
+
+  /** Lets a caller read or change the entries, while no {@link Glance} or writer does. */
+  synchronized void show(ObjIntConsumer<Page> visitor, int index) {
+    visitor.accept(this, index);
   }
 
   boolean isFollowedAt(int at) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
@@ -25,6 +26,9 @@ import tollgate.protocol.StateTree;
 /**
  * The writer's side of the store. One thread at a time may use it. Any method may have to read the
  * disk, and so may throw {@link DamagedStateException}.
+ *
+ * <p>There is one exception. A cut may {@linkplain #defer defer} its writes, and another thread may
+ * {@linkplain #seal seal} them while the next cut runs. That thread may then also save and view.
  */
 public final class Store {
   @SuppressWarnings("ArrayRecordComponent")
@@ -41,6 +45,16 @@ public final class Store {
   private Workers readers = Workers.NONE;
   private boolean wasReadWhole;
   private long committedChangedBytes;
+
+  /** Those of the cut that runs, and of the one before it. */
+  private @Nullable Writes open;
+
+  private @Nullable Writes sealing;
+  private boolean isSealed = true;
+  private Runnable finishSeal = () -> {};
+
+  /** While there are any such, what the tree is going to say. */
+  private long purseCount;
 
   /** An empty store in memory. */
   public Store() {
@@ -83,8 +97,11 @@ public final class Store {
     return purseTotal;
   }
 
-  /** How many purses had a balance at the last commit. */
+  /** How many purses had a balance at the last commit, or will after the deferred writes. */
   public long purseCount() {
+    if (open != null || sealing != null) {
+      return purseCount;
+    }
     return Summary.weight(tree.root().summaryOf(PURSES.ordinal())) / Entry.PURSE_BYTES;
   }
 
@@ -102,8 +119,7 @@ public final class Store {
   }
 
   public long balance(Hash address) {
-    Hash key = StateTree.purseKey(address);
-    return balanceIn(tree.pageOf(PURSES, key), key);
+    return balancesAt(new Hash[] {StateTree.purseKey(address)}, Workers.NONE)[0];
   }
 
   public long[] balances(List<Hash> addresses) {
@@ -114,12 +130,24 @@ public final class Store {
 
   /** The balance under each {@link StateTree#purseKey}. */
   public long[] balancesAt(Hash[] keys, Workers workers) {
-    if (keys.length == 1) {
-      return new long[] {balanceIn(tree.pageOf(PURSES, keys[0]), keys[0])};
-    }
     long[] balances = new long[keys.length];
-    batch(PURSES, keys).read(workers, (page, i) -> balances[i] = balanceIn(page, keys[i]));
+    read(PURSES, keys, workers, (page, i) -> balances[i] = balanceIn(page, keys[i]));
+    amend(balances, keys, sealing);
+    amend(balances, keys, open);
     return balances;
+  }
+
+  private static void amend(long[] balances, Hash[] keys, @Nullable Writes later) {
+    for (int i = 0; later != null && later.moves().keys().length > 0 && i < keys.length; i++) {
+      long moved = later.balanceAt(keys[i]);
+      balances[i] = moved == Writes.UNMOVED ? balances[i] : moved;
+    }
+  }
+
+  /** A balance once so much has been taken from it, and then so much added. */
+  public static long moved(long before, long debit, long credit) {
+    Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
+    return Math.addExact(before - debit, credit);
   }
 
   /** Takes from a purse and then adds to it. A purse that is left empty leaves the tree. */
@@ -127,14 +155,17 @@ public final class Store {
     moveAt(StateTree.purseKey(address), debit, credit);
   }
 
-  /** {@link #move} for each of some distinct {@link StateTree#purseKey}s. */
-  public void moveAllAt(Hash[] keys, long[] debits, long[] credits, Workers workers) {
-    long[] after = new long[keys.length];
-    batch(PURSES, keys)
-        .change(workers, (page, i) -> after[i] = moveIn(page, keys[i], debits[i], credits[i]));
+  /** Changes the balances under some distinct {@link StateTree#purseKey}s. It keeps the arrays. */
+  public void setAllAt(Hash[] keys, long[] before, long[] after, Workers workers) {
+    Writes.Moves moves = new Writes.Moves(keys, before, after);
+    if (open == null) {
+      writer().move(moves, workers);
+    } else {
+      open.add(moves);
+    }
     for (int i = 0; i < keys.length; i++) {
-      journal.noteBalance(keys[i], after[i]);
-      purseTotal = Math.addExact(purseTotal, credits[i] - debits[i]);
+      purseTotal = Math.addExact(purseTotal, after[i] - before[i]);
+      purseCount += Long.signum(after[i]) - Long.signum(before[i]);
     }
   }
 
@@ -158,7 +189,24 @@ public final class Store {
 
   /** The record, as last put, whether or not that was committed. */
   public byte @Nullable [] get(RecordKind kind, Hash key) {
+    Writes.Put put = deferred(kind, key);
+    if (put != null) {
+      return put.copy();
+    }
+    if (!isSealed) {
+      Found found = new Found(new Hash[] {new Part(kind, key, 0).treeKey()});
+      read(RECORDS, found.treeKeys, Workers.NONE, found::inMemory);
+      if (!found.isElsewhere[0]) {
+        return found.values[0];
+      }
+      awaitSeal();
+    }
     return Part.valueOf(kind, key, treeKey -> tree.pageOf(RECORDS, treeKey), storage.log());
+  }
+
+  private Writes.@Nullable Put deferred(RecordKind kind, Hash key) {
+    Writes.Put put = open == null ? null : open.find(kind, key);
+    return put != null || sealing == null ? put : sealing.find(kind, key);
   }
 
   /** Says who shares the work of each {@link #prefetch} from now on. */
@@ -172,19 +220,12 @@ public final class Store {
     Hash[] treeKeys = new Hash[keys.size()];
     readers.forEachSmall(
         treeKeys.length, i -> treeKeys[i] = new Part(kind, keys.get(i), 0).treeKey());
-    boolean[] isKnown = new boolean[treeKeys.length];
-    byte[] @Nullable [] values = new byte[treeKeys.length][];
-    batch(RECORDS, treeKeys)
-        .read(
-            readers,
-            (page, i) -> {
-              int at = page.find(treeKeys[i]);
-              isKnown[i] = at < 0 || !page.hasChild(at);
-              values[i] = at >= 0 && isKnown[i] ? Entry.inlineValue(page.body, at) : null;
-            });
-    for (int i = 0; i < values.length; i++) {
-      if (isKnown[i]) {
-        found.accept(keys.get(i), values[i]);
+    Found read = new Found(treeKeys);
+    read(RECORDS, treeKeys, readers, read::inPage);
+    for (int i = 0; i < treeKeys.length; i++) {
+      Writes.Put put = deferred(kind, keys.get(i));
+      if (put != null ? Found.liesInPage(put.value()) : !read.isElsewhere[i]) {
+        found.accept(keys.get(i), put != null ? put.copy() : read.values[i]);
       }
     }
   }
@@ -194,6 +235,7 @@ public final class Store {
    * past the cache, which no commit would trim meanwhile.
    */
   public List<byte[]> records(RecordKind kind) {
+    flush();
     List<Piece> pieces = new ArrayList<>();
     collect(tree.root(), RECORDS.ordinal(), kind, pieces::add);
     pieces.sort(Comparator.comparing(Piece::key).thenComparingInt(Piece::number));
@@ -211,6 +253,7 @@ public final class Store {
 
   /** Hands over a committed store's records of a kind, in any order and in bounded memory. */
   public void forEach(RecordKind kind, Consumer<byte[]> action) {
+    Invariant.check(open == null && sealing == null, "no writes are deferred");
     List<Hash> longOnes = new ArrayList<>();
     collect(
         tree.root(),
@@ -230,12 +273,12 @@ public final class Store {
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
-    write(Write.of(new Part(kind, key, 0), value));
+    write(new Writes.Put(new Part(kind, key, 0), value));
   }
 
   /** Does nothing if there is no such record. */
   public void remove(RecordKind kind, Hash key) {
-    write(Write.of(new Part(kind, key, 0), null));
+    write(new Writes.Put(new Part(kind, key, 0), null));
   }
 
   /** {@link #put} for each of some distinct keys, or {@link #remove} if it has no value. */
@@ -245,26 +288,62 @@ public final class Store {
       Function<T, Hash> keyOf,
       Function<T, byte @Nullable []> valueOf,
       Workers workers) {
-    Write[] writes = new Write[all.size()];
-    Hash[] keys = new Hash[writes.length];
-    workers.forEachSmall(
-        writes.length,
-        i -> {
-          T each = all.get(i);
-          writes[i] = Write.of(new Part(kind, keyOf.apply(each), 0), valueOf.apply(each));
-          keys[i] = writes[i].treeKey();
-        });
-    boolean[] hasRest = new boolean[writes.length];
-    workers.both(
-        () ->
-            batch(RECORDS, keys)
-                .change(workers, (page, i) -> hasRest[i] = writeIn(page, writes[i])),
-        () -> Arrays.asList(writes).forEach(write -> write.noteIn(journal)));
-    for (int i = 0; i < writes.length; i++) {
-      if (hasRest[i]) {
-        write(writes[i].rest());
-      }
+    Writes writes = open != null ? open : new Writes(height);
+    writes.expect(kind, all.size());
+    for (T each : all) {
+      writes.add(new Writes.Put(new Part(kind, keyOf.apply(each), 0), valueOf.apply(each)));
     }
+    if (open == null) {
+      writer().write(writes, workers);
+    }
+  }
+
+  /** Keeps the writes of a height out of the tree from now on. Reads see them all the same. */
+  public void defer(long next) {
+    purseCount = purseCount();
+    open = new Writes(next);
+  }
+
+  /**
+   * Ends the deferred writes, if there are any, once the earlier ones are sealed.
+   *
+   * @param finish sees that {@link #seal} has been called for them, by whichever thread
+   */
+  public void handOver(Runnable finish) {
+    awaitSeal();
+    sealing = open;
+    open = null;
+    isSealed = sealing == null;
+    finishSeal = finish;
+  }
+
+  /** Makes the writes that were handed over, and returns the state root. */
+  public Hash seal(Workers workers) {
+    write(Objects.requireNonNull(sealing), workers);
+    return commitTree();
+  }
+
+  /** Returns once the tree has all that was handed over. */
+  private void awaitSeal() {
+    if (!isSealed) {
+      finishSeal.run();
+      isSealed = true;
+    }
+  }
+
+  /** Puts all that is deferred in the tree. */
+  public void flush() {
+    awaitSeal();
+    sealing = null;
+    if (open != null) {
+      write(open, readers);
+      open = new Writes(open.height);
+    }
+  }
+
+  private void write(Writes writes, Workers workers) {
+    beginHeight(writes.height);
+    writer().write(writes, workers);
   }
 
   /** Keeps bytes until the next save. They wait in the log, which forgets them as any old node. */
@@ -272,6 +351,7 @@ public final class Store {
     if (!storage.hasDisk()) {
       return () -> bytes;
     }
+    awaitSeal();
     int length = bytes.length;
     long[] places = new long[Math.ceilDiv(length, Part.PAYLOAD_BYTES_MAX)];
     for (int i = 0, at = 0; i < places.length; i++, at += Part.PAYLOAD_BYTES_MAX) {
@@ -336,6 +416,11 @@ public final class Store {
 
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
+    flush();
+    return commitTree();
+  }
+
+  private Hash commitTree() {
     tree.commit();
     cleaner.clean(tree.changedBytes() - committedChangedBytes);
     committedChangedBytes = tree.changedBytes();
@@ -382,42 +467,38 @@ public final class Store {
     return tree.root();
   }
 
-  private Batch batch(Section section, Hash[] keys) {
-    return new Batch(tree, cache, new SortedKeys(section, keys, height, null));
-  }
-
-  private void moveAt(Hash key, long debit, long credit) {
-    tree.change(
-        PURSES, key, height, page -> journal.noteBalance(key, moveIn(page, key, debit, credit)));
-    purseTotal = Math.addExact(purseTotal, credit - debit);
-  }
-
-  /** Returns the new balance. */
-  private static long moveIn(Page page, Hash key, long debit, long credit) {
-    int at = page.find(key);
-    long before = at < 0 ? 0 : page.balanceAt(at);
-    Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
-    long after = Math.addExact(before - debit, credit);
-    page.setBalance(at, key, after);
-    return after;
-  }
-
-  /** Replaces one piece, and then those after it. */
-  private void write(Write write) {
-    boolean[] hasRest = {false};
-    tree.change(RECORDS, write.treeKey(), height, page -> hasRest[0] = writeIn(page, write));
-    write.noteIn(journal);
-    if (hasRest[0]) {
-      write(write.rest());
+  /**
+   * Shows the page of each key that has one, perhaps twice. The caller must then prefer what is
+   * deferred.
+   */
+  private void read(Section section, Hash[] keys, Workers workers, ObjIntConsumer<Page> reader) {
+    if (!isSealed && Glance.at(tree.root(), section, keys, reader)) {
+      return;
+    }
+    awaitSeal();
+    if (keys.length > 1) {
+      new Batch(tree, cache, new SortedKeys(section, keys, height, null)).read(workers, reader);
+    } else if (keys.length == 1 && tree.pageOf(section, keys[0]) instanceof Page page) {
+      reader.accept(page, 0);
     }
   }
 
-  /** Returns whether more pieces follow this one, or followed the one that was there. */
-  private static boolean writeIn(Page page, Write write) {
-    int at = page.find(write.treeKey());
-    boolean wasFollowed = at >= 0 && page.isFollowedAt(at);
-    page.set(at, write.entry());
-    return wasFollowed || write.isFollowed();
+  private Writer writer() {
+    return new Writer(tree, cache, journal, height);
+  }
+
+  private void moveAt(Hash key, long debit, long credit) {
+    Invariant.check(open == null && sealing == null, "no writes are deferred");
+    writer().move(key, debit, credit);
+    purseTotal = Math.addExact(purseTotal, credit - debit);
+  }
+
+  private void write(Writes.Put put) {
+    if (open == null) {
+      writer().write(Write.of(put.first(), put.value()));
+    } else {
+      open.add(put);
+    }
   }
 
   private void collect(Branch parent, int digit, RecordKind kind, Consumer<Piece> pieces) {

@@ -23,7 +23,7 @@ final class Tree {
 
   private final Frozen frozen = new Frozen();
 
-  private Branch root;
+  private volatile Branch root;
   private long generation;
   private long newestViewed = Frozen.NONE;
 
@@ -69,7 +69,7 @@ final class Tree {
     }
     Page page = (Page) node;
     int bytesBefore = page.loadedBytes();
-    change.accept(page);
+    page.show((locked, _) -> change.accept(locked), 0);
     page.noteChange(digit(key, depth));
     fit(parent, slot, page, bytesBefore);
   }

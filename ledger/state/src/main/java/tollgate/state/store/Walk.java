@@ -83,9 +83,11 @@ final class Walk {
       Page page = pages[i];
       int bytesBefore = isToChange ? page.loadedBytes() : 0;
       for (int at = toPages.froms[i]; at < toPages.tos[i]; at++) {
-        visitor.accept(page, keys.indexAt(at));
         if (isToChange) {
+          page.show(visitor, keys.indexAt(at));
           page.noteChange(keys.slotAt(at, page.depth));
+        } else {
+          visitor.accept(page, keys.indexAt(at));
         }
       }
       if (isToChange) {

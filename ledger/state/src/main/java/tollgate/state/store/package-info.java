@@ -17,6 +17,8 @@
  * <p><b>Threads.</b> One thread writes, and may hand out the subtrees of a {@link
  * tollgate.state.store.Batch}. It changes a node in place unless a {@link
  * tollgate.state.store.StoreView} can still see it, and then changes a copy. So a view costs
- * nothing to take, and any thread can read it.
+ * nothing to take, and any thread can read it. While it writes one cut, the next may read: that
+ * cut's own keys from its {@link tollgate.state.store.Writes}, and the others by a {@link
+ * tollgate.state.store.Glance}.
  */
 package tollgate.state.store;

@@ -147,7 +147,7 @@ class StoreTest {
       }
       Hash before = batched.commit();
       try (StoreView view = batched.view()) {
-        batched.moveAllAt(keys, debits, credits, Schedules.any(round));
+        batched.setAllAt(keys, debits, credits, Schedules.any(round));
         batched.writeAll(
             RecordKind.MACHINE,
             Arrays.asList(keys),

@@ -12,6 +12,8 @@ public final class WorkerPool implements Workers, AutoCloseable {
   /** What stays on one thread leaves nothing for more to gain. */
   public static final int THREADS_MAX = 8;
 
+  private static final int DEPLOYMENTS_MIN = 256;
+
   private final int helpers;
   private final ExecutorService executor;
 
@@ -41,6 +43,18 @@ public final class WorkerPool implements Workers, AutoCloseable {
       Workers.NONE.forEach(count, job);
     } else {
       SharedJobs.run(count, job, executor, helpers);
+    }
+  }
+
+  @Override
+  public boolean helpWith(int deployments) {
+    return helpers > 0 && deployments >= DEPLOYMENTS_MIN;
+  }
+
+  @Override
+  public void offer(Runnable job) {
+    if (helpers > 0) {
+      executor.execute(job);
     }
   }
 

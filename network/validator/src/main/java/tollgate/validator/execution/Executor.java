@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +18,6 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.consensus.Anchor;
-import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
 import tollgate.host.Loop;
 import tollgate.protocol.Checkpoint;
@@ -30,16 +30,46 @@ import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
 public final class Executor {
-  /** Enough to keep the worker busy. A question to the ledger waits behind no more than these. */
+  /** Enough to keep the worker busy. It is given no more cuts while it has so many. */
   private static final int WITH_WORKER_MAX = 2;
 
-  /** In a smaller cut, other threads would cost more CPU to wake than they save in time. */
-  private static final int ASSISTED_ENTRIES_MIN = 256;
+  /**
+   * So many large cuts that wait together go as one job, in which each is sealed while the next
+   * runs. No question is answered meanwhile. See journal/sealing-behind.md.
+   */
+  private static final int IN_A_ROW_MAX = 4;
 
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
     /** From the last, since checks end in about their order, and every submission asks. */
     boolean isChecked() {
       return checks.reversed().stream().allMatch(check -> check.result() != null);
+    }
+
+    Ready ready() {
+      return new Ready(
+          anchor,
+          checks.stream().map(check -> Objects.requireNonNull(check.result())).toList(),
+          finalMicros);
+    }
+  }
+
+  private record Ready(Anchor anchor, List<CheckedBlock> blocks, long finalMicros) {
+    boolean isHelpedBy(Workers workers) {
+      return workers.helpWith(blocks.stream().mapToInt(it -> it.entries().size()).sum());
+    }
+
+    boolean mayEndEpoch() {
+      return blocks.stream().anyMatch(it -> it.change() != null);
+    }
+
+    boolean mayGoInARow(Workers workers) {
+      return isHelpedBy(workers)
+          && !mayEndEpoch()
+          && blocks.stream().allMatch(it -> it.certificate() == null);
+    }
+
+    CheckedCut named(Hash hash) {
+      return new CheckedCut(anchor.height(), hash, anchor.cut().timeMs(), lanes(blocks));
     }
   }
 
@@ -191,20 +221,54 @@ public final class Executor {
         && !current.guarded().equals(leaping)
         && finalHeight - waiting.size() - executedHeight < WITH_WORKER_MAX
         && !waiting.isEmpty()) {
-      Waiting cut = waiting.element();
-      if (!cut.isChecked()) {
+      if (!waiting.element().isChecked()) {
         return;
       }
-      waiting.remove();
-      List<CheckedBlock> blocks =
-          cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
-      closingHeight =
-          blocks.stream().anyMatch(it -> it.change() != null) ? cut.anchor().height() : 0;
-      loop.work(
-          Loop.Worker.EXECUTE,
-          () -> current.guarded().change(_ -> execute(current, cut, blocks)),
-          result -> result.ifPresent(executed -> finish(current, executed)));
+      List<Ready> row = takeRow();
+      Ready first = row.getFirst();
+      closingHeight = first.mayEndEpoch() ? first.anchor().height() : 0;
+      if (row.size() > 1) {
+        runInARow(current, row);
+      } else {
+        loop.work(
+            Loop.Worker.EXECUTE,
+            () -> current.guarded().change(_ -> execute(current, first)),
+            result -> result.ifPresent(executed -> finish(current, executed)));
+      }
     }
+  }
+
+  /** The first cut that waits, and those that may go with it. */
+  private List<Ready> takeRow() {
+    List<Ready> row = new ArrayList<>(List.of(waiting.remove().ready()));
+    while (row.size() < IN_A_ROW_MAX
+        && row.getFirst().mayGoInARow(loop.assistants())
+        && !waiting.isEmpty()
+        && waiting.element().isChecked()
+        && waiting.element().ready().mayGoInARow(loop.assistants())) {
+      row.add(waiting.remove().ready());
+    }
+    return row;
+  }
+
+  /** The loop hears of each cut once it is sealed, and of all before any later job's result. */
+  private void runInARow(Run on, List<Ready> row) {
+    Queue<Executed> sealed = new ConcurrentLinkedQueue<>();
+    Runnable finishSealed =
+        () -> {
+          for (Executed next = sealed.poll(); next != null; next = sealed.poll()) {
+            finish(on, next);
+          }
+        };
+    Consumer<Executed> onSealed =
+        executed -> {
+          sealed.add(executed);
+          loop.after(0, finishSealed);
+        };
+    loop.work(
+        Loop.Worker.EXECUTE,
+        () -> on.guarded().change(_ -> execute(on, row, onSealed)),
+        _ -> finishSealed.run());
   }
 
   /** While it is held, it neither checks nor runs what a leap is likely to pass over. */
@@ -305,28 +369,54 @@ public final class Executor {
     waiting.clear();
   }
 
-  private static Optional<Ending> endingIn(Waiting cut, List<CheckedBlock> blocks, int rules) {
-    return blocks.stream()
+  private static Optional<Ending> endingIn(Ready cut, int rules) {
+    return cut.blocks().stream()
         .flatMap(block -> block.nextUnder(rules).stream())
         .findFirst()
         .map(next -> new Ending(next, cut.anchor().cut().hash()));
   }
 
-  private Executed execute(Run on, Waiting cut, List<CheckedBlock> blocks) {
+  private Executed execute(Run on, Ready cut) {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
-    Cut agreed = cut.anchor().cut();
-    Ending ending = endingIn(cut, blocks, previous.rules()).orElse(null);
-    Hash cutHash = ending == null ? agreed.hash() : ending.seal();
-    CheckedCut next = new CheckedCut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
-    Workers workers = isLarge(blocks) ? loop.assistants() : Workers.NONE;
+    Ending ending = endingIn(cut, previous.rules()).orElse(null);
+    CheckedCut next = cut.named(ending == null ? cut.anchor().cut().hash() : ending.seal());
+    Workers workers = cut.isHelpedBy(loop.assistants()) ? loop.assistants() : Workers.NONE;
     Applied applied =
-        blocks.stream().anyMatch(block -> block.switchesTo(previous.rules() + 1, next.timeMs()))
+        cut.blocks().stream().anyMatch(it -> it.switchesTo(previous.rules() + 1, next.timeMs()))
             ? on.ledger().switchRulesAndApply(next, workers)
             : on.ledger().apply(next, workers);
+    return executed(on, cut, previous, applied, ending, begunMicros);
+  }
+
+  /** Each counts as begun when the one before was sealed, so their times add up to the job's. */
+  private List<Executed> execute(Run on, List<Ready> row, Consumer<Executed> onSealed) {
+    long begunMicros = loop.nowMicros();
+    Checkpoint start = on.ledger().checkpoint();
+    List<Executed> done = new ArrayList<>();
+    on.ledger()
+        .applyAll(
+            row.stream().map(cut -> cut.named(cut.anchor().cut().hash())).toList(),
+            loop.assistants(),
+            applied -> {
+              Checkpoint previous = done.isEmpty() ? start : done.getLast().checkpoint();
+              long sinceMicros = done.isEmpty() ? begunMicros : done.getLast().times().doneMicros();
+              done.add(executed(on, row.get(done.size()), previous, applied, null, sinceMicros));
+              onSealed.accept(done.getLast());
+            });
+    return done;
+  }
+
+  private Executed executed(
+      Run on,
+      Ready cut,
+      Checkpoint previous,
+      Applied applied,
+      @Nullable Ending ending,
+      long begunMicros) {
     return new Executed(
         cut.anchor(),
-        blocks,
+        cut.blocks(),
         previous,
         applied,
         ending == null
@@ -334,10 +424,6 @@ public final class Executor {
             : Pin.of(on.ledger(), Pin.Purpose.HANDOVER),
         ending,
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
-  }
-
-  private static boolean isLarge(List<CheckedBlock> blocks) {
-    return blocks.stream().mapToInt(block -> block.entries().size()).sum() >= ASSISTED_ENTRIES_MIN;
   }
 
   private void finish(Run on, Executed executed) {

@@ -1,0 +1,63 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.stories.EpochRig.SECOND;
+
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Workers;
+import tollgate.host.Loop;
+import tollgate.sim.stories.EpochRig.Machine;
+
+/** Validators so slow that cuts wait for them, and so run each before the last one is sealed. */
+final class CutsInARowTest {
+  private int offered;
+
+  /** They never get a core, so each seal is left until the next cut has run. */
+  private final Workers idle =
+      new Workers() {
+        @Override
+        public void forEach(int count, IntConsumer job) {
+          Workers.NONE.forEach(count, job);
+        }
+
+        @Override
+        public boolean helpWith(int deployments) {
+          return true;
+        }
+
+        @Override
+        public void offer(Runnable job) {
+          offered++;
+        }
+      };
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void everyPaymentRunsOnceThroughACrashSnapshotsAndAHandover(long seed) {
+    EpochRig rig = new EpochRig(seed, 4, 4, Rig.SETTINGS);
+    rig.payMicros = 10_000;
+    rig.members().forEach(this::slowDown);
+    rig.world.runFor(5 * SECOND);
+    assertThat(offered).isGreaterThan(20);
+
+    rig.at(1).losePower();
+    rig.world.runFor(SECOND);
+    rig.at(1).start();
+    slowDown(rig.at(1));
+    rig.world.runFor(6 * SECOND);
+    rig.propose(0, rig.change(List.of(3, 2, 1, 0)));
+    rig.awaitEpoch(1);
+    rig.world.runFor(2 * SECOND);
+
+    rig.members().forEach(it -> it.loop().setJobMicros(_ -> 100));
+    rig.audit();
+  }
+
+  private void slowDown(Machine machine) {
+    machine.loop().setAssistants(idle);
+    machine.loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 60_000 : 500);
+  }
+}
