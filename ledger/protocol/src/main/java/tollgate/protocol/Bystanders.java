@@ -14,10 +14,16 @@ import tollgate.kernel.Leg;
  * which gives it items and puts the receipt into its history, in every client that knows items.
  */
 final class Bystanders {
+  /** Searching for so few is cheaper than making a set. */
+  private static final int FEW_LEGS = 8;
+
   private Bystanders() {}
 
   static Receipt addTo(Receipt receipt, List<Leg> legs) {
     Movements sums = receipt.movements();
+    if (legs.size() <= FEW_LEGS && namesAll(sums, legs)) {
+      return receipt;
+    }
     Set<Account> missing = new LinkedHashSet<>();
     for (Leg leg : legs) {
       missing.add(new Account(leg.asset(), leg.purse()));
@@ -28,6 +34,18 @@ final class Bystanders {
       flow.credits().forEach(it -> missing.remove(new Account(flow.asset(), it.purse())));
     }
     return missing.isEmpty() ? receipt : receipt.with(crediting(missing, sums), receipt.effects());
+  }
+
+  private static boolean namesAll(Movements sums, List<Leg> legs) {
+    for (int i = 0; i < legs.size(); i++) {
+      Leg leg = legs.get(i);
+      if (!leg.asset().equals(Movements.TOKEN)
+          || !sums.namesInTokens(leg.purse())
+          || !sums.namesInTokens(leg.payee())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Movements crediting(Set<Account> accounts, Movements sums) {

@@ -41,6 +41,8 @@ public record Intent(
   /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
   public static final int CLAUSES_VERSION = 2;
 
+  public static final int NEWEST_VERSION = CLAUSES_VERSION;
+
   /** The signers of a deployment. */
   public static final int SIGNERS_MAX = 16;
 

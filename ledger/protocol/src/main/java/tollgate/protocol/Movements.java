@@ -89,8 +89,12 @@ public record Movements(
     return named;
   }
 
+  boolean namesInTokens(Hash purse) {
+    return has(debits, purse) || has(credits, purse);
+  }
+
   private boolean names(Hash purse) {
-    boolean isNamed = has(debits, purse) || has(credits, purse);
+    boolean isNamed = namesInTokens(purse);
     for (int i = 0; !isNamed && i < assets.size(); i++) {
       isNamed = has(assets.get(i).debits(), purse) || has(assets.get(i).credits(), purse);
     }

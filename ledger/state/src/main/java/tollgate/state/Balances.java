@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Hash;
@@ -66,16 +65,16 @@ public final class Balances implements Purses {
    */
   public void move(List<Receipt> receipts) {
     int known = purses.size();
-    List<Amount> taken = new ArrayList<>(2 * receipts.size());
-    List<Amount> given = new ArrayList<>(3 * receipts.size());
+    int countMax = known;
     for (Receipt receipt : receipts) {
-      taken.addAll(receipt.movements().debits());
-      given.addAll(receipt.movements().credits());
+      countMax += receipt.movements().debits().size() + receipt.movements().credits().size();
     }
-    int[] payers = numbersOf(taken);
-    int[] payees = numbersOf(given);
-    long[] debits = sums(taken, payers);
-    long[] credits = sums(given, payees);
+    long[] debits = new long[countMax];
+    long[] credits = new long[countMax];
+    for (Receipt receipt : receipts) {
+      addUp(receipt.movements().debits(), debits);
+      addUp(receipt.movements().credits(), credits);
+    }
     readFrom(known);
     Hash[] changed = new Hash[purses.size()];
     long[] before = new long[changed.length];
@@ -94,20 +93,15 @@ public final class Balances implements Purses {
         workers);
   }
 
-  private int[] numbersOf(List<Amount> amounts) {
-    List<Hash> addresses = new ArrayList<>(amounts.size());
-    for (Amount amount : amounts) {
-      addresses.add(amount.purse());
+  /** A purse that is only named need not be read. */
+  private void addUp(List<Amount> amounts, long[] sums) {
+    for (int i = 0; i < amounts.size(); i++) {
+      Amount amount = amounts.get(i);
+      if (amount.tokens() > 0) {
+        int purse = purses.number(amount.purse());
+        sums[purse] = Math.addExact(sums[purse], amount.tokens());
+      }
     }
-    return purses.numberAll(addresses);
-  }
-
-  private long[] sums(List<Amount> amounts, int[] numbers) {
-    long[] sums = new long[purses.size()];
-    for (int i = 0; i < numbers.length; i++) {
-      sums[numbers[i]] = Math.addExact(sums[numbers[i]], amounts.get(i).tokens());
-    }
-    return sums;
   }
 
   private void readFrom(int first) {

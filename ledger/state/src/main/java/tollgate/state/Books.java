@@ -168,7 +168,10 @@ record Books(
 
   @Override
   public Optional<String> lackOfAuthority(Intent intent, long timeMs) {
-    return new Signers(this, timeMs).lackIn(intent, Parties.of(intent));
+    Signers signers = new Signers(this, timeMs);
+    return signers.mayLackIn(intent)
+        ? signers.lackIn(intent, Parties.of(intent))
+        : Optional.empty();
   }
 
   @Override

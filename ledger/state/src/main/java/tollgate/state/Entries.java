@@ -107,6 +107,10 @@ final class Entries {
    * that is not authorized, since anyone can name any payer in that way.
    */
   private CheckedCut withoutUnfit(CheckedCut whole, Signers signers) {
+    List<CheckedCut.Entry> all = new ArrayList<>(whole.entryCount());
+    whole.lanes().forEach(lane -> all.addAll(lane.entries()));
+    Workers.NONE.forEachRange(
+        all.size(), Lookahead.BATCH, (from, to) -> lookahead.intents(all, from, to));
     signers.prefetch(whole);
     List<CheckedCut.Lane> lanes = new ArrayList<>(whole.lanes().size());
     for (CheckedCut.Lane lane : whole.lanes()) {

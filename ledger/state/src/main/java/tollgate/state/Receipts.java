@@ -224,7 +224,7 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
 
   /** Whoever follows a name hears of each receipt that lists it. */
   private List<Name> withEmitters(List<Name> names, List<Progress.Event> events) {
-    if (events.isEmpty()) {
+    if (events.isEmpty() || (edition.has(REPEATS_IMPORTS) && hasOnlyEmitter(names, events))) {
       return names;
     }
     Set<Name> all = new LinkedHashSet<>(names);
@@ -235,6 +235,14 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
     return edition.has(REPEATS_IMPORTS)
         ? Stream.concat(names.stream(), all.stream().skip(given)).toList()
         : List.copyOf(all);
+  }
+
+  /** The usual case: one event, from a contract that was called by its name. */
+  private static boolean hasOnlyEmitter(List<Name> names, List<Progress.Event> events) {
+    Progress.Event first = events.getFirst();
+    return events.size() == 1
+        && first.labels().size() == 1
+        && names.contains(new Name(first.signer(), first.labels().getFirst()));
   }
 
   private static Effects.Event event(Progress.Event event) {

@@ -29,7 +29,9 @@ public interface Rules {
   /** Whether the release that these rules came with could not read an entry. */
   default boolean isTooNew(CheckedCut.Entry entry) {
     VerifiedProgram program = entry.attached();
-    return entry.authorized().deployment().version() > intentVersionMax()
+    // A deployment's version costs several cache misses, so it is asked only if it can matter.
+    return (intentVersionMax() < Intent.NEWEST_VERSION
+            && entry.authorized().deployment().version() > intentVersionMax())
         || (program != null && program.version() > programVersionMax());
   }
 

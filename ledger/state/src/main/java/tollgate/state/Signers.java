@@ -57,9 +57,13 @@ final class Signers {
     }
   }
 
+  boolean mayLackIn(Intent intent) {
+    return hasAnyChanged || (canChange && intent.concernsOwners());
+  }
+
   /** As {@link Authority#lackIn}. */
   Optional<String> lackIn(Intent intent, Parties parties) {
-    return hasAnyChanged || (canChange && intent.concernsOwners())
+    return mayLackIn(intent)
         ? Authority.lackIn(intent, parties, timeMs, it -> find(it).map(Stored::owners))
         : Optional.empty();
   }
