@@ -60,7 +60,7 @@ record Books(
   }
 
   @Override
-  public Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers) {
+  public Function<Checkpoint, Applied> run(long previousTimeMs, CheckedCut cut, Workers workers) {
     if (cut.timeMs() < rules.fromMs()) {
       throw new UnsupportedRulesException(
           "cut "

@@ -137,9 +137,9 @@ record Books(
   }
 
   @Override
-  public Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers) {
+  public Function<Checkpoint, Applied> run(long previousTimeMs, CheckedCut cut, Workers workers) {
     store.defer(cut.height());
-    return new CutRun(this, cut, workers).run()::seal;
+    return new CutRun(this, previousTimeMs, cut, workers).run()::seal;
   }
 
   @Override

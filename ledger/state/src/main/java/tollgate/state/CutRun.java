@@ -48,6 +48,7 @@ final class CutRun {
   private final Books books;
   private final boolean isQueueLong;
   private final CheckedCut cut;
+  private final long previousTimeMs;
   private final Workers workers;
   private final Pricing pricing;
   private final DirectCalls direct;
@@ -68,12 +69,13 @@ final class CutRun {
   /** Those that no run keeps: of refusals, of what is queued and of direct calls. */
   private final List<KeptId> idsToKeep = new ArrayList<>();
 
-  CutRun(Books books, CheckedCut cut, Workers workers) {
+  CutRun(Books books, long previousTimeMs, CheckedCut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), books.rules().cutSize().deploymentsMax());
     this.books = books;
     this.cut = cut;
     this.isQueueLong =
         books.queuedBytes().values().stream().mapToLong(it -> it).sum() > LONG_QUEUE_BYTES;
+    this.previousTimeMs = previousTimeMs;
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
@@ -153,7 +155,7 @@ final class CutRun {
       accepted += rulings.get(end) == Ruling.Plain.ACCEPT ? 1 : 0;
     }
     long priorTicks = Intake.ticksOf(order, accepted);
-    end = direct.run(order, rulings.subList(0, end), priorTicks, cut.timeMs() - previous.timeMs());
+    end = direct.run(order, rulings.subList(0, end), priorTicks, cut.timeMs() - previousTimeMs);
     direct.store(workers);
     List<Ruling> kept = new ArrayList<>(rulings);
     WayOut wayOut = room.confirm(order, kept.subList(0, end));

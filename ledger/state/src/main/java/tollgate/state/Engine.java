@@ -31,7 +31,7 @@ public interface Engine {
    * Does all of a cut that the next one needs. What it returns does the rest, given the checkpoint
    * before. Any thread may call that while the next cut runs.
    */
-  Function<Checkpoint, Applied> run(CheckedCut cut, Workers workers);
+  Function<Checkpoint, Applied> run(long previousTimeMs, CheckedCut cut, Workers workers);
 
   Receipt dryRun(Checkpoint last, Call call);
 

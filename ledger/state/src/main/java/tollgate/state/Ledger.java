@@ -214,8 +214,8 @@ public final class Ledger implements Contracts {
       for (CheckedCut cut : cuts) {
         Invariant.check(cut.height() == ++height, "cuts are applied in order");
         Invariant.check(cut.timeMs() >= timeMs, "cut time never goes back");
+        Function<Checkpoint, Applied> rest = engine().run(timeMs, cut, workers);
         timeMs = cut.timeMs();
-        Function<Checkpoint, Applied> rest = engine().run(cut, workers);
         last.run();
         last = new Seal(() -> onSealed.accept(seal(rules, cut, rest)));
         store.handOver(last);
