@@ -27,10 +27,14 @@ final class ServiceCheck implements Check {
   /** By the deployments that may yet have a follow-up. */
   private final Map<Hash, Followed> byDeployment = new HashMap<>();
 
+  /** When each call that has yet to run was queued. A service's end waits for those in time. */
+  private final Map<Hash, Long> queuedMs = new HashMap<>();
+
   private static final class Followed {
     final Hash opening;
     final ServiceModel model;
     long endMs;
+    boolean isClosed;
     @Nullable Net owed;
 
     Followed(Hash opening, ServiceModel model, long endMs) {
@@ -48,11 +52,16 @@ final class ServiceCheck implements Check {
 
   @Override
   public void onCut(Witness.Cut cut) {
-    for (Receipt receipt : cut.outcomes()) {
+    for (Receipt receipt : cut.receipts()) {
+      if (receipt.isQueued()) {
+        queuedMs.put(receipt.id(), receipt.timeMs());
+        continue;
+      }
       if (receipt.refusal() == null) {
         Line.Sent sent = subject.sent(receipt.id());
         take(receipt, sent == null ? null : sent.planned().action());
       }
+      queuedMs.remove(receipt.id());
     }
   }
 
@@ -114,11 +123,13 @@ final class ServiceCheck implements Check {
 
   private boolean allows(Followed service, ServiceModel.Call call) {
     Receipt receipt = call.receipt();
-    if (receipt.timeMs() >= service.endMs) {
+    long finalMs = queuedMs.getOrDefault(receipt.id(), receipt.timeMs());
+    if (service.isClosed || finalMs >= service.endMs) {
       return call.faulted("no-contract", _ -> true);
     }
     if (call.program() == Example.CLOSE) {
-      service.endMs = receipt.timeMs();
+      service.endMs = Math.min(service.endMs, receipt.timeMs());
+      service.isClosed = true;
     } else if (call.program() == Example.BOARD_CLAIM_LOAD && call.paid().isEmpty()) {
       byDeployment.put(receipt.id(), service);
     }

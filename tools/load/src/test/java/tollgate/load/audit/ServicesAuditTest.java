@@ -77,6 +77,26 @@ class ServicesAuditTest {
     assertThat(audit(waited.record(Share.ALL), waited).violations()).isEmpty();
   }
 
+  @Test
+  void aBidMayRunAfterItsAuctionsEndOnlyIfItWasQueuedInTime() throws IOException {
+    Receipt bid = first(Action.Bid.class, Status.EXECUTED, _ -> true);
+    Receipt late = with(bid, "timeMs", bid.timeMs() + 3_600_000);
+    int index = (int) (bid.height() - TRUE.cuts().getFirst().height());
+    for (boolean wasQueued : List.of(true, false)) {
+      Rehearsed changed =
+          TRUE.changing(
+              index,
+              cut -> {
+                Stream<Receipt> ran = cut.receipts().stream().map(it -> it.equals(bid) ? late : it);
+                Stream<Receipt> earlier = wasQueued ? Stream.of(queued(bid, cut)) : Stream.empty();
+                return new Witness.Cut(cut.checkpoint(), Stream.concat(earlier, ran).toList());
+              });
+      assertThat(changed.receipts()).contains(late);
+      String violations = audit(changed.record(Share.ALL), changed).violations().toString();
+      assertThat(violations.contains("what its service should")).isEqualTo(!wasQueued);
+    }
+  }
+
   private static Receipt queued(Receipt run, Witness.Cut cut) {
     return new Receipt(
         run.id(),
