@@ -57,6 +57,7 @@
 - [Running services](services-runtime.md)
 - [Backpressure from execution](backpressure.md)
 - [Binding finality](binding-finality.md)
+- [Sealing a cut behind the next](sealing-behind.md)
 - [Counting services' work](metering-services.md)
 - [A table's work is counted by leaves](counting-leaves.md)
 

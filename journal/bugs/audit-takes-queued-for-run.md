@@ -12,3 +12,5 @@
 **Fix.** The checks of payments, escrows and services read `Cut.outcomes()`, which leaves those out.
 
 **Without the fix.** The test's true history has violations.
+
+**A second kind.** An overloaded run reported 33 violations: bids that ran just after their auction's end, and the ends that paid them. They had been queued in time, and the end had waited, as promised. The check of services now judges a call by the time of its first receipt, and that run's record is clean.
