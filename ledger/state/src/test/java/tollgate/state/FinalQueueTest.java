@@ -85,9 +85,11 @@ class FinalQueueTest {
   @Test
   void oneWhoseImportsTheLedgerHadNoTimeToLoadDoesNotExpire() {
     String large =
-        "new it in { publish it | contract it(@s: String) = { if (s == \"%s\") { Nil } } }";
+        "new it in { publish it | contract it(@s: String) = { if (s == \"TEXT\") { Nil } } }";
     List<Entry> publishers =
-        many(Exchange.USERS, i -> exchange.deploy(i, large.formatted(("" + i).repeat(60_000))));
+        many(
+            Exchange.USERS,
+            i -> exchange.deploy(i, large.replace("TEXT", ("" + i).repeat(60_000))));
     Exchange elsewhere = new Exchange(Budget.DEFAULT);
     publishers.forEach(elsewhere::cut);
     elsewhere.lifetimeMs = 4_000;

@@ -478,7 +478,10 @@ public final class Store {
     awaitSeal();
     if (keys.length > 1) {
       new Batch(tree, cache, new SortedKeys(section, keys, height, null)).read(workers, reader);
-    } else if (keys.length == 1 && tree.pageOf(section, keys[0]) instanceof Page page) {
+      return;
+    }
+    Page page = keys.length == 0 ? null : tree.pageOf(section, keys[0]);
+    if (page != null) {
       reader.accept(page, 0);
     }
   }
