@@ -81,6 +81,10 @@ final class MetricsRoute {
         "false_short_receipt",
         "1 if it has seen a short certificate that a full one contradicts",
         status.falseShortCertificate().isPresent() ? 1 : 0);
+    status
+        .spares()
+        .ifPresent(
+            it -> text.gauge("validators_spare", "how many more can fail at the present load", it));
     status.storage().ifPresent(use -> addStorage(text, use));
     Optional.ofNullable(status.consensus()).ifPresent(it -> addConsensus(text, it, status.index()));
   }

@@ -98,6 +98,7 @@ final class StatusRoutes {
         shown(status.history().gaps()),
         Optional.of(shown(status.cutGaps())).filter(it -> !it.isEmpty()),
         status.unlinked(),
+        status.spares(),
         Optional.of(regions).filter(_ -> listsRegions),
         status.mempool(),
         status.rules().inForce(),

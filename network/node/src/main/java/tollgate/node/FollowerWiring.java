@@ -65,6 +65,7 @@ final class FollowerWiring implements Wiring {
     }
     validator.start();
     links.start(validator);
+    new SparesQuery(parts.timers(), validator, links.apis()).askSoon();
     // So that a copy of this folder shows as one, should it ever vote.
     CopyWatch copies = parts.data().copyWatch();
     if (!copies.canTell()) {

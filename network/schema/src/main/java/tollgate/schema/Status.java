@@ -18,6 +18,7 @@ import tollgate.crypto.PublicKey;
  * @param gaps the heights above that which it lacks
  * @param cutGaps the heights whose cuts a following archive lacks. Absent if there are none
  * @param unlinked the validators that it has no link to
+ * @param spares how many more validators can fail at the present load. Absent if it cannot tell
  * @param regions of each member of its committee, by their numbers. Absent unless asked for
  * @param pending deployments that it has admitted and that have no receipt yet
  * @param rules the version in force, or 0 while it has yet to load its state
@@ -42,6 +43,7 @@ public record Status(
     List<Gap> gaps,
     Optional<List<Gap>> cutGaps,
     List<Integer> unlinked,
+    Optional<Long> spares,
     Optional<List<String>> regions,
     long pending,
     long rules,
@@ -120,6 +122,7 @@ public record Status(
         json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
         json.find("cutGaps").map(all -> all.list(Gap::fromJson)),
         json.find("unlinked").map(all -> all.list(each -> (int) each.nat())).orElse(List.of()),
+        json.find("spares").map(JsonValue::integer),
         json.find("regions").map(all -> all.list(JsonValue::text)),
         json.get("pending").nat(),
         json.find("rules").map(JsonValue::nat).orElse(RULES_UNSTATED),

@@ -43,6 +43,7 @@ import tollgate.validator.feed.Forwarder;
 import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.leap.Leaper;
 import tollgate.validator.leap.Progress;
+import tollgate.validator.leap.Spares;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Peers;
@@ -79,6 +80,7 @@ final class Epoch implements Feeder.Origin {
   final Recovery recovery;
   final Leaper leaper;
   final Leaping leaping;
+  final Spares spares;
   final ForkWatch forkWatch;
   final ForkEvidence evidence;
 
@@ -124,6 +126,7 @@ final class Epoch implements Feeder.Origin {
             lasting.patient());
     leaping = new Leaping(this, lasting);
     leaper = new Leaper(host.loop(), peers, lasting.progress(), lasting.metrics(), leaping);
+    spares = new Spares(host.loop(), peers);
     succession = new Succession(host, committee, post.handovers(), new Incumbent());
     lasting.cuts().onEpochBegun(post.handovers(), /* isFollower= */ post instanceof Post.Follower);
     role =

@@ -169,6 +169,7 @@ final class Keeper {
       case Message.RouteReply reply -> epoch.leaper.onRoute(peer, reply);
       case Message.ChangesRequest request -> leaps.serve(peers, peer, request);
       case Message.ChangesSlice slice -> epoch.leaper.onSlice(peer, slice);
+      case Message.Trailing _ -> epoch.spares.onTrailing(peer);
       case Message.HistoryRequest request -> server.onRequest(peer, request);
       case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
       case Message.CertificateRequest request -> server.onRequest(peer, request);

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.consensus.Anchor;
@@ -20,6 +21,8 @@ import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
 import tollgate.consensus.Ordering;
 import tollgate.consensus.PastCuts;
+import tollgate.consensus.Standing;
+import tollgate.consensus.Status;
 import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
@@ -105,6 +108,7 @@ public final class Validator implements Network.Receiver {
   private Runnable opening = this::openDisk;
 
   private boolean isOutOfNewest;
+  private Optional<Long> sourcesSpares = Optional.empty();
 
   /** Of this epoch or an earlier one. */
   private Optional<Challenge> challenge = Optional.empty();
@@ -536,6 +540,8 @@ public final class Validator implements Network.Receiver {
   }
 
   public ValidatorStatus status() {
+    Status voting =
+        ordering() instanceof Consensus voter && voter.isStarted() ? voter.status() : null;
     return new ValidatorStatus(
         isFollower() ? ValidatorStatus.FOLLOWER : epoch.peers().self(),
         readiness.shownPhase(),
@@ -543,12 +549,13 @@ public final class Validator implements Network.Receiver {
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),
-        ordering() instanceof Consensus voter && voter.isStarted() ? voter.status() : null,
+        voting,
         keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
         isFollower() ? List.of() : epoch.peers().unlinked(),
+        spares(voting),
         epoch.role.rules(executor.executedRules()),
         executor.ledger().flatMap(Ledger::storageUse),
         epoch.forkWatch.contradicted(),
@@ -556,6 +563,20 @@ public final class Validator implements Network.Receiver {
         lasting.cuts().gaps(),
         lasting.cuts().isSeeking(),
         readiness.awaitsDisk());
+  }
+
+  /** For a follower: takes what its source says of {@link ValidatorStatus#spares}. */
+  public void onSourcesSpares(Optional<Long> said) {
+    sourcesSpares = said;
+  }
+
+  /** One that does not vote yet has not heard from the others either. */
+  private Optional<Long> spares(@Nullable Status voting) {
+    return isFollower()
+        ? sourcesSpares
+        : Optional.ofNullable(voting)
+            .filter(it -> it.standing() == Standing.READY)
+            .map(it -> (long) epoch.spares.count(it.warnings().out()));
   }
 
   public Metrics metrics() {
@@ -591,6 +612,7 @@ public final class Validator implements Network.Receiver {
     epoch.recovery.setMayHurry(freshness.phase() == Phase.READY && lane.isEasy());
     progress.tick(certifier.highestKnown(), executor.executedHeight());
     epoch.leaper.tick();
+    epoch.spares.tick(progress.isTrailing());
     epoch.recovery.tick();
     reads.tick();
     epoch.succession.tick();

@@ -24,6 +24,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param history the receipts that it can answer for
  * @param mempool how many admitted deployments await a receipt
  * @param unlinked the other validators that it has no link to
+ * @param spares how many more members can fail at the present load, if it can tell
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts
  * @param sources a follower's, in their order
@@ -44,6 +45,7 @@ public record ValidatorStatus(
     int mempool,
     List<Integer> heldBackLanes,
     List<Integer> unlinked,
+    Optional<Long> spares,
     RulesStatus rules,
     Optional<StorageUse> storage,
     Optional<Votes> falseShortCertificate,

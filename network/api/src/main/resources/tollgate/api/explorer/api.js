@@ -53,7 +53,7 @@
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
- * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[], regions: string[]}} Status
+ * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[], spares?: number, regions: string[]}} Status
  *
  * @typedef {object} LiveCut
  * @property {number} height

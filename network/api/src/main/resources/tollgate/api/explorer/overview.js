@@ -136,16 +136,19 @@ export class Overview {
     );
     const validators = this.#regions.flatMap(({ lanes }) => lanes).length;
     const up = status && !isFollower(status) ? validators - status.unlinked.length : undefined;
+    const byLinks = up === undefined ? Infinity : up - quorumOf(validators);
+    const spares = `${Math.max(0, Math.min(byLinks, status?.spares ?? Infinity))} more can go`;
+    const unlinkedNote = status?.spares === undefined ? FOLLOWER_CANNOT_TELL : spares;
     return [
       figure("Certified height", count(last.height), `${rate(lately.length)} cuts a second`),
       figure("Deployments a second", rate(answered), "over the whole network"),
       figure("Median wait here", ms(wait?.p50), `p99 ${ms(wait?.p99)}`),
       up === undefined
-        ? figure("Validators up", "–", status ? FOLLOWER_CANNOT_TELL : UNKNOWN)
+        ? figure("Validators up", "–", status ? unlinkedNote : UNKNOWN)
         : figure(
             "Validators up",
             `${count(up)} of ${count(validators)}`,
-            `${quorumOf(validators)} make a quorum, so ${Math.max(0, up - quorumOf(validators))} more can go`,
+            `${quorumOf(validators)} make a quorum, so ${spares}`,
           ),
       figure(
         "Tokens held in terms",

@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 13;
+  int LAST_KIND = FIRST_KIND + 14;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -80,6 +80,11 @@ public sealed interface Message {
   /** The bytes are empty if the sender no longer has them. */
   record ChangesSlice(ChangesRequest request, Bytes bytes) implements Message {}
 
+  /** Says that the sender has not kept up by running cuts. */
+  record Trailing() implements Message {
+    public static final int KIND = FIRST_KIND + 14;
+  }
+
   /** Whether a frame of this kind is a {@link PieceRequest} or a {@link ChangesRequest}. */
   static boolean asksForState(int kind) {
     return switch (kind - FIRST_KIND) {
@@ -111,6 +116,7 @@ public sealed interface Message {
               start(12).nat(after).nat(to).nat(offset);
           case ChangesSlice(ChangesRequest(var after, var to, var offset), var bytes) ->
               start(13).nat(after).nat(to).nat(offset).bytes(bytes.array());
+          case Trailing _ -> start(14);
         };
     return out.toArray();
   }
@@ -132,6 +138,7 @@ public sealed interface Message {
       case 11 -> new RouteReply(in.nat(), bytes(in));
       case 12 -> new ChangesRequest(in.nat(), in.nat(), small(in));
       case 13 -> new ChangesSlice(new ChangesRequest(in.nat(), in.nat(), small(in)), bytes(in));
+      case 14 -> new Trailing();
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

@@ -50,6 +50,7 @@ class FollowCommandTest {
     assertThat(followersAfter("up")).containsExactly("ready");
     pay(api);
     assertIsListed(api, devnet.network(), dir);
+    awaitNoSpare(api);
 
     Path change = dir.resolve("change.json");
     Path card = dir.resolve("card.json");
@@ -210,6 +211,13 @@ class FollowCommandTest {
               HttpRequest.newBuilder(URI.create(url)).build(), BodyHandlers.ofString())
           .join()
           .body();
+    }
+  }
+
+  /** A network of one has none, which a follower hears from its source. */
+  private static void awaitNoSpare(String api) throws InterruptedException {
+    while (!textAt(api + "/metrics").contains("\ntollgate_validators_spare 0")) {
+      Thread.sleep(200);
     }
   }
 

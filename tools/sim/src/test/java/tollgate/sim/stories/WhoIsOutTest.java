@@ -6,6 +6,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.host.Loop;
+import tollgate.sim.world.Speed;
 
 /** What the metric of validators that are out is made from. */
 class WhoIsOutTest {
@@ -25,6 +26,25 @@ class WhoIsOutTest {
     rig.awaitReady(dead);
     rig.world.runFor(7 * SECOND);
     assertThat(out()).isEmpty();
+  }
+
+  @Test
+  void oneThatIsTooSlowForTheLoadIsNoSpare() {
+    rig.payFor(4);
+    rig.members().forEach(it -> assertThat(rig.at(it).status().spares()).contains(1L));
+
+    rig.member(3).setSpeed(Speed.running(10));
+    rig.payFor(8);
+    for (int second = 0; second < 20; second++) {
+      rig.payFor(1);
+      rig.members().limit(3).forEach(it -> assertThat(rig.at(it).status().spares()).contains(0L));
+    }
+
+    rig.world.runFor(25 * SECOND);
+    rig.members().forEach(it -> assertThat(rig.at(it).status().spares()).contains(1L));
+    rig.kill(3);
+    rig.world.runFor(7 * SECOND);
+    assertThat(rig.at(0).status().spares()).contains(0L);
   }
 
   @Test
