@@ -35,3 +35,16 @@ These are one thread's CPU for full cuts of calls that each touch 100 rows, at t
 | Writes of the same four rows | 31 | 55 | 11 | 21 | |
 
 Such cuts did get longer: an attacker can always do what honest callers may. They were far cheaper than their ticks, and are now about 10 ns a tick like the rest. The dearest known cuts are of plain programs, at 100 ms warm and up to 220 cold, and nothing changed for those.
+
+## The calls themselves
+
+With the meter out of the way, one core is the limit. In a validator the calls were a quarter of the Java samples, and over half of that was waiting for memory on the way down a table's tree.
+
+Separate runs on the shared host varied from 27 to 34 µs, which hid every gain. So five ledgers ran the same cuts of 600 in one process, in rotating order. These are the medians of 250 ratios, in each of two such runs, from 28 µs a call for the whole ledger. All state roots were the same.
+
+| Change, by itself | Saves |
+|---|---|
+| Once the cache of records is crowded, 15 of 16 new leaves go when their cut ends. They had pushed the branches out | 4.0%, 4.2% |
+| At a node's first visit in a cut, load all its lines at once. A binary search had waited for each in turn | 3.3%, 3.8% |
+| A `put` reuses the row that was just read | 2.5%, 3.5% |
+| All three | 9.6%, 7.6% |

@@ -1,14 +1,11 @@
 package tollgate.runtime;
 
 import java.util.AbstractList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.RandomAccess;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.runtime.Movement.Hold;
 
 /** Changes in what is held, as flat words that refer to nothing. */
@@ -19,9 +16,11 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
   private long[] words;
   private int size;
 
-  /** Where the first so many changes are. It is brought up to date when someone asks. */
-  private final Map<Hash, List<Integer>> byPurse = new HashMap<>();
-
+  // The first so many changes, chained by purse, each as its index plus 1. This is brought up to
+  // date when someone asks.
+  private final HashIndex purses = new HashIndex(0);
+  private int[] lastOfPurse = {};
+  private int[] previous = {};
   private int indexed;
 
   Holds(int expectedSize) {
@@ -53,11 +52,19 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
   }
 
   void forEachOf(Hash purse, Consumer<Hold> action) {
-    for (; indexed < size; indexed++) {
-      byPurse
-          .computeIfAbsent(Hash.read(words, WORDS * indexed), _ -> new ArrayList<>(2))
-          .add(indexed);
+    if (previous.length < size) {
+      previous = Arrays.copyOf(previous, words.length / WORDS);
+      lastOfPurse = Arrays.copyOf(lastOfPurse, previous.length);
+      purses.reserve(previous.length);
     }
-    byPurse.getOrDefault(purse, List.of()).forEach(index -> action.accept(get(index)));
+    for (; indexed < size; indexed++) {
+      int number = purses.number(Hash.read(words, WORDS * indexed));
+      previous[indexed] = lastOfPurse[number];
+      lastOfPurse[number] = indexed + 1;
+    }
+    int number = purses.find(purse);
+    for (int at = number < 0 ? 0 : lastOfPurse[number]; at > 0; at = previous[at - 1]) {
+      action.accept(get(at - 1));
+    }
   }
 }

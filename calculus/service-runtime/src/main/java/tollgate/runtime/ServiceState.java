@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -55,6 +56,10 @@ final class ServiceState {
   /** By the key of each removed row. They go home at the commit, unless the row is put back. */
   private final Map<Bytes, FreedDeposit> freed = new TreeMap<>();
 
+  // The row that was read last, since it is often written next.
+  private byte @Nullable [] lastKey;
+  private byte @Nullable [] lastRow;
+
   private final long storedEndMs;
   private OptionalLong movedEndMs = OptionalLong.empty();
   private boolean isToRefile;
@@ -84,13 +89,17 @@ final class ServiceState {
 
   /** Its stacks are copies, which only {@link #take} makes real. */
   Layout.@Nullable Row row(byte[] key) {
-    byte[] bytes = map.get(key);
-    return bytes == null ? null : Layout.Row.of(bytes);
+    if (!Arrays.equals(key, lastKey)) {
+      lastRow = map.get(key);
+      lastKey = key;
+    }
+    return lastRow == null ? null : Layout.Row.of(lastRow);
   }
 
   /** Removes a row that has just been read, and returns its value. */
   Value take(Service.Table table, byte[] key, Layout.Row row) {
     map.remove(key);
+    lastKey = null;
     freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), row.room(table)));
     return accounts.release(row.value(), deployed.id(), key);
   }
@@ -119,6 +128,7 @@ final class ServiceState {
       }
     }
     map.put(key, new Layout.Row(depositor, value).toBytes());
+    lastKey = null;
     accounts.store(value, deployed.id(), key);
   }
 

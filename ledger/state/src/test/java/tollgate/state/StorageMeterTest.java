@@ -59,7 +59,8 @@ class StorageMeterTest {
           "param first: Nat\nimport service shop from \"shop.rho\"\natomic { shop.look(first) }";
       List<CheckedCut.Entry> entries =
           IntStream.range(0, calls)
-              .mapToObj(i -> story.entry(i % 8, source, List.of(new Data.Int(i * stride)), table))
+              .mapToObj(
+                  i -> story.entry(i % 8, source, List.of(new Data.Int((long) i * stride)), table))
               .toList();
       exchange.nowMs += elapsedMs - Exchange.CUT_MS;
       return exchange.cutOf(List.of(entries));

@@ -30,11 +30,14 @@ public final class NodeVisits {
         + leafTicks * wideBranches / WIDE_BRANCHES_PER_LEAF;
   }
 
-  void addNode(Hash key, byte[] node) {
+  /** Returns whether this is the first visit. */
+  boolean addNode(Hash key, byte[] node) {
     int known = seen.size();
-    if (seen.number(key) == known && weighs && isWide(new Node(node))) {
+    boolean isFirst = seen.number(key) == known;
+    if (isFirst && weighs && isWide(new Node(node))) {
       wideBranches++;
     }
+    return isFirst;
   }
 
   void addValue(Hash key) {

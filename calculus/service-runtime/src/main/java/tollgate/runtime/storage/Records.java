@@ -25,6 +25,11 @@ public final class Records {
   private static final int BULK_BYTES_PER_TICK = 2;
 
   private static final long CACHE_BYTES = 24 << 20;
+  private static final long CROWDED_BYTES = CACHE_BYTES * 7 / 8;
+
+  /** One leaf in so many enters a crowded cache, which so still follows the traffic. */
+  private static final int LEAVES_PER_KEPT = 16;
+
   private static final int SLOT_BYTES = 128;
   private static final int LINE_BYTES = 64;
 
@@ -44,7 +49,12 @@ public final class Records {
   private final RecordSource source;
   private final Slots slots = new Slots();
 
-  /** Every slot. One that was used since it was last at the front goes round again. */
+  /** The slots that go when the cut ends. Its meter bounds them. */
+  private final List<Slot> passing = new ArrayList<>();
+
+  private int crowdedLeaves;
+
+  /** Every other slot. One that was used since it was last at the front goes round again. */
   private final ArrayDeque<Slot> clock = new ArrayDeque<>();
 
   private final List<Slot> written = new ArrayList<>();
@@ -142,12 +152,18 @@ public final class Records {
       }
     }
     for (Slot slot : present) {
-      for (int at = 0; slot.decoded == null && at < slot.bytes.length; at += LINE_BYTES) {
-        sum += slot.bytes[at];
-      }
+      sum += slot.decoded == null ? touch(slot.bytes) : 0;
     }
     loaded = sum;
     return decoded;
+  }
+
+  private static int touch(byte[] record) {
+    int sum = 0;
+    for (int at = 0; at < record.length; at += LINE_BYTES) {
+      sum += record[at];
+    }
+    return sum;
   }
 
   public void put(Hash key, byte[] bytes) {
@@ -231,9 +247,10 @@ public final class Records {
 
   private Slot load(Hash key) {
     Slot slot = slots.get(key);
-    if (slot == null) {
-      return admit(key, source.get(key));
-    }
+    return slot == null ? admit(key, source.get(key)) : refreshed(slot, key);
+  }
+
+  private Slot refreshed(Slot slot, Hash key) {
     if (slot.bytes == UNREAD) {
       set(slot, Objects.requireNonNullElse(source.get(key), ABSENT));
       weigh(slot);
@@ -244,10 +261,34 @@ public final class Records {
 
   /** The slot of a node of some map, other than its root. */
   Slot node(Hash key) {
-    Slot slot = slot(key);
-    if (visitedNodes != null) {
-      visitedNodes.addNode(key, slot.bytes);
+    if (visitedNodes == null) {
+      return slot(key);
     }
+    Slot slot = slots.get(key);
+    slot = metered(slot == null ? admitNode(key) : refreshed(slot, key));
+    if (visitedNodes.addNode(key, slot.bytes)) {
+      // A search would wait for each of its lines in turn.
+      loaded = touch(slot.bytes);
+    }
+    return slot;
+  }
+
+  /**
+   * Leaves of a table that outgrows the cache would push its branches out, and each would live just
+   * long enough for the collector to copy it. So most of them stay only for their cut.
+   */
+  private Slot admitNode(Hash key) {
+    byte[] bytes = source.get(key);
+    if (bytes == null
+        || new Node(bytes).level() > 0
+        || weight < CROWDED_BYTES
+        || ++crowdedLeaves % LEAVES_PER_KEPT == 0) {
+      return admit(key, bytes);
+    }
+    Slot slot = new Slot(key, bytes);
+    slot.isPassing = true;
+    slots.add(slot);
+    passing.add(slot);
     return slot;
   }
 
@@ -300,6 +341,8 @@ public final class Records {
     undoLog.clear();
     visitedNodes = null;
     stopMeter();
+    passing.forEach(this::evict);
+    passing.clear();
     trim();
   }
 
@@ -326,11 +369,15 @@ public final class Records {
         slot.isUsed = false;
         clock.add(slot);
       } else {
-        slots.remove(slot);
-        slot.isEvicted = true;
-        set(slot, ABSENT);
-        weigh(slot);
+        evict(slot);
       }
     }
+  }
+
+  private void evict(Slot slot) {
+    slots.remove(slot);
+    slot.isEvicted = true;
+    set(slot, ABSENT);
+    weigh(slot);
   }
 }

@@ -31,6 +31,9 @@ final class Slot {
   /** Whether the meter has counted its reading. If so it stays until the meter stops. */
   boolean isCounted;
 
+  /** Whether it stays until its cut ends, and no longer. */
+  boolean isPassing;
+
   boolean isUsed;
   boolean isEvicted;
 
@@ -44,7 +47,7 @@ final class Slot {
   }
 
   boolean isPinned() {
-    return stored != null || isCounted;
+    return stored != null || isCounted || isPassing;
   }
 
   Hash key() {
