@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -18,6 +19,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   private final byte[][] runs;
   private final Hash[] leaves;
   private final int[] sizes;
+  private volatile @Nullable ReceiptTree tree;
 
   public EncodedReceipts(List<Receipt> receipts, Workers workers) {
     this.receipts = receipts;
@@ -63,8 +65,14 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     return out;
   }
 
+  /** It is kept, since history stores one of its levels. */
   public ReceiptTree tree(Hash previousRoot, Workers workers) {
-    return new ReceiptTree(previousRoot, Arrays.asList(leaves), workers);
+    ReceiptTree known = tree;
+    if (known == null || !known.previousRoot().equals(previousRoot)) {
+      known = new ReceiptTree(previousRoot, Arrays.asList(leaves), workers);
+      tree = known;
+    }
+    return known;
   }
 
   /** Of each, in bytes. */

@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -20,6 +21,7 @@ public final class ReceiptTree {
 
   private final Hash previousRoot;
   private final List<Hash[]> levels = new ArrayList<>();
+  private final Hash top;
   private final Hash root;
 
   ReceiptTree(Hash previousRoot, List<Hash> leaves, Workers workers) {
@@ -29,6 +31,7 @@ public final class ReceiptTree {
       levels.add(level);
       level = above(level, level.length < SHARED_LEVEL_MIN ? Workers.NONE : workers);
     }
+    this.top = level.length == 0 ? Hash.ZERO : level[0];
     this.root = level.length == 0 ? previousRoot : join(previousRoot, level[0]);
   }
 
@@ -38,6 +41,29 @@ public final class ReceiptTree {
 
   public static ReceiptTree of(Hash previousRoot, List<Receipt> receipts, Workers workers) {
     return EncodedReceipts.of(receipts, workers).tree(previousRoot, workers);
+  }
+
+  /** The part of a cut's tree above one of its levels. */
+  public static ReceiptTree above(Hash previousRoot, List<Hash> level) {
+    return new ReceiptTree(previousRoot, level, Workers.NONE);
+  }
+
+  /** The nodes so many levels above the leaves. There must be over 2 to that power of those. */
+  public List<Hash> level(int number) {
+    return Arrays.asList(levels.get(number));
+  }
+
+  /** What the cut's receipts add up to, before that is joined to the previous root. */
+  public Hash top() {
+    return top;
+  }
+
+  Hash previousRoot() {
+    return previousRoot;
+  }
+
+  public static Hash leaf(byte[] bytes, int from, int length) {
+    return Encoder.hashOf(out -> out.u8(LEAF_TAG).raw(bytes, from, length));
   }
 
   public static Hash leaf(byte[] encodedReceipt) {

@@ -74,6 +74,12 @@ public final class FramedFile implements AutoCloseable {
     return content;
   }
 
+  /** Some of the content of the frame at an offset. No checksum covers that, so the caller must. */
+  public byte[] readPart(long offset, int from, int length) {
+    requireWhole(from >= 0 && length >= 0 && length <= size - offset - HEADER_BYTES - from);
+    return bytesAt(offset + HEADER_BYTES + from, length);
+  }
+
   /** Where the frame at an offset ends by its own header, which may be wrong; or else the size. */
   public long endOf(long offset) {
     try {

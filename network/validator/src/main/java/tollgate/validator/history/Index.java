@@ -3,6 +3,7 @@ package tollgate.validator.history;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 
@@ -64,7 +65,7 @@ final class Index {
     int bucket = bucketOf(fingerprint);
     int size = sizes[bucket];
     long entry = (fingerprint >>> Integer.SIZE << Integer.SIZE) | Integer.toUnsignedLong(number);
-    // A busy purse comes up again and again within one cut.
+    // A busy purse comes up again and again within one group.
     if (size > 0 && buckets[bucket][size - 1] == entry) {
       return;
     }
@@ -78,9 +79,14 @@ final class Index {
     return LongBuffer.wrap(buckets[bucket], 0, sizes[bucket]);
   }
 
-  byte[] bucketBytes(int bucket) {
+  /** {@code stored} gives the number to write for each of a hash's. */
+  byte[] bucketBytes(int bucket, IntUnaryOperator stored) {
     ByteBuffer bytes = ByteBuffer.allocate(sizes[bucket] * Long.BYTES);
-    bytes.asLongBuffer().put(bucket(bucket));
+    for (int i = 0; i < sizes[bucket]; i++) {
+      long entry = buckets[bucket][i];
+      bytes.putInt((int) (entry >>> Integer.SIZE));
+      bytes.putInt(entry < 0 ? (int) entry : stored.applyAsInt((int) entry));
+    }
     return bytes.array();
   }
 

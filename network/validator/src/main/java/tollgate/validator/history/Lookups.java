@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.codec.Workers;
+import tollgate.crypto.Votes;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.ReceiptPath;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Window;
 
@@ -33,6 +36,10 @@ public final class Lookups {
   /** However large they are. Under overload cuts swell, and clients who resend ask for them. */
   private static final int CUTS_CACHED_MIN = 8;
 
+  private static final int DIRECTORY_BYTES_CACHED_MAX = 4 << 20;
+  private static final int GROUP_BYTES = 128;
+  private static final int CHECKPOINT_BYTES = 512;
+
   /** A record with all that its receipts' proofs need. Audits ask for neighbours in turn. */
   private record Opened(
       CutRecord record, ReceiptTree tree, CertifiedCheckpoint certified, int size) {
@@ -41,6 +48,15 @@ public final class Lookups {
       return new CertifiedReceipt(record.receipts().get(index), tree.path(index), certified);
     }
   }
+
+  private record Directory(Volume.Grouped cut, CertifiedCheckpoint certified) {
+    int bytes() {
+      return GROUP_BYTES * cut.groups().count() + CHECKPOINT_BYTES * (2 + certified.chain().size());
+    }
+  }
+
+  /** Some receipts, and how many were read to find them. */
+  private record Found(List<Page.Item> items, int weight) {}
 
   private static final class TooDear extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -55,6 +71,9 @@ public final class Lookups {
       new Recent<>(
           RECEIPTS_CACHED_MAX,
           each -> Math.min(each.size(), RECEIPTS_CACHED_MAX / CUTS_CACHED_MIN));
+
+  private final Recent<Long, Directory> directories =
+      new Recent<>(DIRECTORY_BYTES_CACHED_MAX, Directory::bytes);
 
   /** What the question in hand may still read of receipts. */
   private long allowedBytes = Long.MAX_VALUE;
@@ -125,8 +144,8 @@ public final class Lookups {
     List<CertifiedReceipt> newestFirst = new ArrayList<>();
     int weight = 0;
     for (Volume volume : shelf.volumesWith(id).reversed()) {
-      for (long height : shelf.read(volume, each -> each.heightsOf(id)).reversed()) {
-        for (CertifiedReceipt found : receiptsAt(height, id).reversed()) {
+      for (Place place : shelf.read(volume, each -> each.placesOf(id)).reversed()) {
+        for (CertifiedReceipt found : receiptsAt(volume, place, id).reversed()) {
           if (found.receipt().status() != Receipt.Status.FOLLOW_UP) {
             newestFirst.add(found);
             return newestFirst.reversed();
@@ -146,8 +165,8 @@ public final class Lookups {
   /** Searches from the oldest, since follow-ups have no end. */
   private Optional<CertifiedReceipt> finalReceiptOf(Hash id) {
     for (Volume volume : shelf.volumesWith(id)) {
-      for (long height : shelf.read(volume, each -> each.heightsOf(id))) {
-        for (CertifiedReceipt found : receiptsAt(height, id)) {
+      for (Place place : shelf.read(volume, each -> each.placesOf(id))) {
+        for (CertifiedReceipt found : receiptsAt(volume, place, id)) {
           Receipt.Status status = found.receipt().status();
           if (status != Receipt.Status.RUNNING) {
             return Optional.of(found).filter(_ -> status != Receipt.Status.FOLLOW_UP);
@@ -161,8 +180,8 @@ public final class Lookups {
   /** The oldest that is kept of an id's receipts. */
   public Optional<Receipt> firstReceiptOf(Hash id) {
     for (Volume volume : shelf.volumesWith(id)) {
-      for (long height : shelf.read(volume, each -> each.heightsOf(id))) {
-        List<CertifiedReceipt> found = receiptsAt(height, id);
+      for (Place place : shelf.read(volume, each -> each.placesOf(id))) {
+        List<CertifiedReceipt> found = receiptsAt(volume, place, id);
         if (!found.isEmpty()) {
           return Optional.of(found.getFirst().receipt());
         }
@@ -242,19 +261,80 @@ public final class Lookups {
         .sum();
   }
 
-  private List<CertifiedReceipt> receiptsAt(long height, Hash id) {
-    if (isStranded(height)) {
-      return List.of();
+  private List<CertifiedReceipt> receiptsAt(Volume volume, Place place, Hash id) {
+    return isStranded(place.height())
+        ? List.of()
+        : itemsAt(volume, place, Subject.deployment(id), _ -> true).items().stream()
+            .map(Page.Item::receipt)
+            .toList();
+  }
+
+  /** Reads only the place's group, if its cut has groups. */
+  private Found itemsAt(Volume volume, Place place, Subject subject, Predicate<Cursor> isWanted) {
+    Directory directory = place.group() == Place.WHOLE ? null : directoryAt(volume, place.height());
+    if (directory != null) {
+      return itemsIn(directory, place, subject, isWanted);
     }
-    Opened cut = open(height);
+    Opened cut = open(place.height());
     List<Receipt> receipts = cut.record().receipts();
-    List<CertifiedReceipt> found = new ArrayList<>();
+    List<Page.Item> items = new ArrayList<>();
     for (int i = 0; i < receipts.size(); i++) {
-      if (receipts.get(i).id().equals(id)) {
-        found.add(cut.proof(i));
+      Cursor cursor = new Cursor(place.height(), i);
+      boolean isInPlace = place.group() == Place.WHOLE || i / Groups.SIZE == place.group();
+      if (isInPlace && isWanted.test(cursor) && subject.isIn(receipts.get(i))) {
+        items.add(new Page.Item(cursor, cut.proof(i)));
       }
     }
-    return found;
+    return new Found(items, cut.size());
+  }
+
+  private Found itemsIn(
+      Directory directory, Place place, Subject subject, Predicate<Cursor> isWanted) {
+    Groups groups = directory.cut().groups();
+    spend(groups.storedBytes(place.group()));
+    Groups.Group group =
+        shelf.read(directory.cut().volume(), _ -> directory.cut().read(place.group()));
+    List<Page.Item> items = new ArrayList<>();
+    for (int i = 0; i < group.size(); i++) {
+      Cursor cursor = new Cursor(place.height(), place.group() * Groups.SIZE + i);
+      if (isWanted.test(cursor) && (!subject.isDeployment() || group.id(i).equals(subject.key()))) {
+        Receipt receipt = group.receipt(i);
+        if (subject.isIn(receipt)) {
+          ReceiptPath path = groups.path(place.group(), group, i);
+          items.add(
+              new Page.Item(cursor, new CertifiedReceipt(receipt, path, directory.certified())));
+        }
+      }
+    }
+    int certificates = items.isEmpty() ? 0 : directory.certified().chain().size();
+    return new Found(items, group.size() + group.bytes() / USUAL_RECEIPT_BYTES + certificates);
+  }
+
+  /** A height that is taken out of a damaged volume lies elsewhere afterwards. */
+  private @Nullable Directory directoryAt(Volume volume, long height) {
+    Directory known = directories.get(height);
+    if (known != null && known.cut().volume().equals(volume)) {
+      return known;
+    }
+    Volume.Grouped cut = shelf.read(volume, it -> it.groupsAt(height)).orElse(null);
+    if (cut == null) {
+      return null;
+    }
+    Votes votes = cut.head().votes();
+    Directory read =
+        new Directory(
+            cut,
+            votes == null
+                ? certifiedAt(height)
+                : new CertifiedCheckpoint(List.of(cut.head().checkpoint()), votes));
+    directories.put(height, read);
+    return read;
+  }
+
+  /** A power cut may have torn off the certificate above, until replay brings it back. */
+  private CertifiedCheckpoint certifiedAt(long height) {
+    return checkpoint(height)
+        .orElseThrow(() -> new MalformedException("height " + height + " lacks a certificate"));
   }
 
   /** What is kept, less the heights under each gap whose certificate lies in it. */
@@ -274,12 +354,18 @@ public final class Lookups {
 
   private CutRecord readWhole(long height) {
     if (allowedBytes < Long.MAX_VALUE) {
-      allowedBytes -= shelf.sizeOf(height);
+      spend(shelf.sizeOf(height));
+    }
+    return shelf.read(height, true);
+  }
+
+  private void spend(long bytes) {
+    if (allowedBytes < Long.MAX_VALUE) {
+      allowedBytes -= bytes;
       if (allowedBytes < 0) {
         throw new TooDear();
       }
     }
-    return shelf.read(height, true);
   }
 
   private Opened open(long height) {
@@ -288,10 +374,7 @@ public final class Lookups {
 
   private Opened read(long height) {
     CutRecord record = readWhole(height);
-    // A power cut may have torn off the certificate above, until replay brings it back.
-    CertifiedCheckpoint certified =
-        checkpoint(height)
-            .orElseThrow(() -> new MalformedException("height " + height + " lacks a certificate"));
+    CertifiedCheckpoint certified = certifiedAt(height);
     return new Opened(
         record,
         record.receiptTree(),
@@ -322,32 +405,34 @@ public final class Lookups {
       if (!order.isPast(order.endOf(volume.span()), cursor)) {
         return null;
       }
-      for (long height : order.arrange(shelf.read(volume, each -> each.heightsOf(subject.key())))) {
-        if (order.isPast(order.endOf(height), cursor) && span.holds(height)) {
-          collect(open(height));
+      Predicate<Cursor> isPast = it -> order.isPast(it, cursor);
+      for (Place place : order.arrange(shelf.read(volume, each -> each.placesOf(subject.key())))) {
+        Cursor end = endOf(place);
+        if (isPast.test(end) && span.holds(place.height())) {
+          Found found = itemsAt(volume, place, subject, isPast);
+          order.arrange(found.items()).stream()
+              .limit((long) limit - items.size())
+              .forEach(items::add);
           if (items.size() == limit) {
             return items.getLast().cursor();
           }
-          if (receiptsRead >= RECEIPTS_READ_MAX) {
-            return order.endOf(height);
+          receiptsRead += found.weight();
+          if (receiptsRead >= RECEIPTS_READ_MAX
+              && (place.group() == Place.WHOLE || !found.items().isEmpty())) {
+            return place.group() == Place.WHOLE ? end : items.getLast().cursor();
           }
         }
       }
       return null;
     }
 
-    private void collect(Opened cut) {
-      CutRecord record = cut.record();
-      List<Page.Item> here = new ArrayList<>();
-      for (int i = 0; i < record.receipts().size(); i++) {
-        Cursor place = new Cursor(record.height(), i);
-        Receipt receipt = record.receipts().get(i);
-        if (order.isPast(place, cursor) && subject.isIn(receipt)) {
-          here.add(new Page.Item(place, cut.proof(i)));
-        }
+    /** The last that it comes to there. */
+    private Cursor endOf(Place place) {
+      if (place.group() == Place.WHOLE) {
+        return order.endOf(place.height());
       }
-      order.arrange(here).stream().limit((long) limit - items.size()).forEach(items::add);
-      receiptsRead += cut.size();
+      int last = order == Order.OLDEST_FIRST ? Groups.SIZE - 1 : 0;
+      return new Cursor(place.height(), place.group() * Groups.SIZE + last);
     }
   }
 }

@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,8 @@ import tollgate.validator.files.Salvage;
  * One file of consecutive heights, which grows at either end until it is sealed.
  *
  * <p>Each height is two frames: its head and its receipts. The index leads from an id or a topic to
- * heights, and from a height to its offset. Sealing moves it from memory to the end of the file.
+ * {@link Place}s, and from a height to its offset. Sealing moves it from memory to the end of the
+ * file.
  */
 final class Volume {
   static final FileNames NAMES = new FileNames("history", 1);
@@ -51,6 +54,9 @@ final class Volume {
   private final Recent<Long, int[]> bucketOffsets;
   private @Nullable Unsealed unsealed;
   private Span span = Span.NONE;
+
+  /** Whether any of its heights has {@link Groups}. If none has, it is sealed as 0.7.0 reads it. */
+  private boolean hasGroups;
 
   private Volume(Disk disk, long serial, long salt, Recent<Long, int[]> bucketOffsets) {
     this.bucketOffsets = bucketOffsets;
@@ -101,6 +107,9 @@ final class Volume {
     byte[] head = file.read(offset);
     CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
     byte[] receipts = file.read(after(offset, head));
+    if (Groups.areIn(receipts)) {
+      return record.withReceipts(new EncodedReceipts(Groups.listIn(record, receipts)));
+    }
     boolean isPacked =
         receipts.length > PACKED.length
             && Arrays.equals(receipts, 0, PACKED.length, PACKED, 0, PACKED.length);
@@ -114,6 +123,7 @@ final class Volume {
       Volume volume = new Volume(disk, serial, in.fixed64(), bucketOffsets);
       volume.span = Span.decode(in);
       bucketOffsets.put(serial, decodeOffsets(in));
+      volume.hasGroups = in.remaining() > 0 && in.bool();
       return volume;
     }
   }
@@ -138,23 +148,49 @@ final class Volume {
   Span add(CutRecord record, boolean mayPack) {
     FramedFile file = Objects.requireNonNull(unsealed).file();
     long offset = file.append(Encoder.bytesOf(record::encodeHead));
-    byte[] receipts = Encoder.bytesOf(record::encodeReceipts);
     file.append(
-        mayPack && record.receipts().size() > 1 && receipts.length <= PACKED_BYTES_MAX
-            ? new Encoder().raw(PACKED).raw(Deflation.pack(receipts, Deflater.BEST_SPEED)).toArray()
-            : receipts);
+        Groups.suit(record) ? Groups.frameOf(record, mayPack) : inOnePiece(record, mayPack));
     return note(record, offset, file.size());
   }
 
-  /** The heights that may have a receipt with this id or topic, rising. */
-  List<Long> heightsOf(Hash key) {
+  private static byte[] inOnePiece(CutRecord record, boolean mayPack) {
+    byte[] receipts = Encoder.bytesOf(record::encodeReceipts);
+    return mayPack && record.receipts().size() > 1 && receipts.length <= PACKED_BYTES_MAX
+        ? new Encoder().raw(PACKED).raw(Deflation.pack(receipts, Deflater.BEST_SPEED)).toArray()
+        : receipts;
+  }
+
+  /** Those that may have a receipt with this id or topic, rising. */
+  List<Place> placesOf(Hash key) {
+    boolean namesGroups = hasGroups || !isSealed();
     return withFile(file -> find(file, Index.fingerprint(key, salt)))
-        .mapToLong(lowBits -> span.low() + (lowBits - (int) span.low()))
-        .filter(span::holds)
+        .mapToObj(it -> namesGroups ? Place.of(it, span.low()) : Place.ofHeight(it, span.low()))
+        .filter(it -> span.holds(it.height()))
         .sorted()
         .distinct()
-        .boxed()
         .toList();
+  }
+
+  /** A height's groups, and where their frame lies. */
+  record Grouped(Volume volume, CutRecord head, Groups groups, long offset) {
+    Groups.Group read(int number) {
+      return volume.withFile(file -> groups.read(number, frameAt(file, offset)));
+    }
+  }
+
+  /** Empty if the height's receipts are in one piece. */
+  Optional<Grouped> groupsAt(long height) {
+    return at(
+        height,
+        (file, offset, head) -> {
+          long frame = file.endOf(offset);
+          return Groups.of(head, frameAt(file, frame))
+              .map(it -> new Grouped(this, head, it, frame));
+        });
+  }
+
+  private static Groups.Frame frameAt(FramedFile file, long offset) {
+    return (from, length) -> file.readPart(offset, from, length);
   }
 
   /** The {@link Index#keyOf keys} of the ids and topics in a bucket, rising. */
@@ -218,12 +254,14 @@ final class Volume {
   void seal() {
     Unsealed open = Objects.requireNonNull(unsealed);
     Encoder directory = span.encode(new Encoder().fixed64(salt));
+    IntUnaryOperator stored = it -> hasGroups ? it : (int) Place.of(it, span.low()).height();
     int[] offsets = new int[Index.BUCKETS];
     for (int bucket = 0; bucket < Index.BUCKETS; bucket++) {
-      offsets[bucket] = Math.toIntExact(open.file().append(open.index().bucketBytes(bucket)));
+      offsets[bucket] =
+          Math.toIntExact(open.file().append(open.index().bucketBytes(bucket, stored)));
       directory.nat(offsets[bucket]);
     }
-    open.file().seal(directory.toArray());
+    open.file().seal((hasGroups ? directory.bool(true) : directory).toArray());
     bucketOffsets.put(serial, offsets);
     unsealed = null;
   }
@@ -257,10 +295,14 @@ final class Volume {
   private Span note(CutRecord record, long offset, long end) {
     Index index = Objects.requireNonNull(unsealed).index();
     index.add(Index.fingerprint(record.height()), Math.toIntExact(offset));
-    for (Receipt receipt : record.receipts()) {
-      index.add(Index.fingerprint(receipt.id(), salt), (int) record.height());
+    boolean isGrouped = Groups.suit(record);
+    hasGroups |= isGrouped;
+    for (int i = 0; i < record.receipts().size(); i++) {
+      Receipt receipt = record.receipts().get(i);
+      int place = new Place(record.height(), isGrouped ? i / Groups.SIZE : Place.WHOLE).toNumber();
+      index.add(Index.fingerprint(receipt.id(), salt), place);
       for (Hash topic : Topics.of(receipt)) {
-        index.add(Index.fingerprint(topic, salt), (int) record.height());
+        index.add(Index.fingerprint(topic, salt), place);
       }
     }
     Span added = Span.of(record, end - offset);

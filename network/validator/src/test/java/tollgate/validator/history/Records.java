@@ -74,19 +74,24 @@ final class Records {
   }
 
   void add(List<Receipt> receipts) {
+    add(receipts, 3);
+  }
+
+  void add(List<Receipt> receipts, int rules) {
     Checkpoint below = all.getLast().checkpoint();
     long height = below.height() + 1;
     Checkpoint checkpoint =
         new Checkpoint(
-            height,
-            below.hash(),
-            Hash.ZERO,
-            START_MS + 1000 * height,
-            Hash.ZERO,
-            ReceiptTree.of(below.receiptsRoot(), receipts).root(),
-            below.receiptCount() + receipts.size(),
-            Hash.ZERO,
-            SUPPLY);
+                height,
+                below.hash(),
+                Hash.ZERO,
+                START_MS + 1000 * height,
+                Hash.ZERO,
+                ReceiptTree.of(below.receiptsRoot(), receipts).root(),
+                below.receiptCount() + receipts.size(),
+                Hash.ZERO,
+                SUPPLY)
+            .under(rules);
     all.add(new CutRecord(checkpoint, below, receipts, height % 3 == 0 ? votes(checkpoint) : null));
   }
 

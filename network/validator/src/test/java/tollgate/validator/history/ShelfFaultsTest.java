@@ -53,7 +53,10 @@ class ShelfFaultsTest extends StoreFaults {
     assertThat(shelf.read(record.height(), true)).isEqualTo(record);
     for (Receipt receipt : record.receipts()) {
       assertThat(shelf.volumesWith(receipt.id()))
-          .anyMatch(it -> it.heightsOf(receipt.id()).contains(record.height()));
+          .anyMatch(
+              it ->
+                  it.placesOf(receipt.id()).stream()
+                      .anyMatch(at -> at.height() == record.height()));
     }
   }
 }
