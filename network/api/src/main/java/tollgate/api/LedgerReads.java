@@ -1,9 +1,11 @@
 package tollgate.api;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
@@ -29,6 +31,8 @@ import tollgate.validator.answer.Unavailable;
 final class LedgerReads {
   private static final long HEIGHT_WAIT_MS = 5_000;
   private static final long NEWEST = -1;
+  private static final long USUAL_RESULT_BYTES = 48 << 10;
+  private static final long LARGE_RESULT_BYTES = 512 << 10;
   private static final long PARSED_BYTES_PER_MICRO = 25;
 
   /**
@@ -36,7 +40,11 @@ final class LedgerReads {
    *
    * @param bytes of heap, for what it has decoded and for its result
    */
-  record Cost(long micros, long bytes) {}
+  record Cost(long micros, long bytes) {
+    private Cost plus(long moreBytes) {
+      return new Cost(micros, bytes + moreBytes);
+    }
+  }
 
   private final ValidatorProxy validator;
   private final Watchers watchers;
@@ -83,6 +91,46 @@ final class LedgerReads {
                 new Read<Contracts, T>(exchange, cost, prepare.get(), then)
                     .start((it, query, reply) -> it.readAt(height, query, reply));
     inTurn(exchange, Math.max(height, minHeight), cost, start);
+  }
+
+  /**
+   * As {@link #readContracts}, for a result that is usually small and may be large. To book the
+   * largest for each would turn away all but a few dozen readers. So a result that outgrows its
+   * room is dropped, and the query runs again with more.
+   *
+   * @param cost without the result's bytes
+   */
+  <T> void readGrowing(
+      Request request,
+      Exchange exchange,
+      Cost cost,
+      ToLongFunction<T> bytesOf,
+      Supplier<Function<Contracts, T>> prepare,
+      Consumer<Reading<T>> then) {
+    Supplier<Function<Contracts, Optional<T>>> ifSmall =
+        () -> {
+          Function<Contracts, T> query = prepare.get();
+          Function<Contracts, Optional<T>> limited =
+              ledger ->
+                  Optional.of(query.apply(ledger))
+                      .filter(it -> bytesOf.applyAsLong(it) <= USUAL_RESULT_BYTES);
+          return query instanceof CodeQuery
+              ? (CodeQuery<Contracts, Optional<T>>) limited::apply
+              : limited;
+        };
+    readContracts(
+        request,
+        exchange,
+        cost.plus(USUAL_RESULT_BYTES),
+        ifSmall,
+        first ->
+            first
+                .value()
+                .ifPresentOrElse(
+                    it -> then.accept(new Reading<>(it, first.certified())),
+                    () ->
+                        readContracts(
+                            request, exchange, cost.plus(LARGE_RESULT_BYTES), prepare, then)));
   }
 
   /** Has a height held, for {@link #readContracts}. */

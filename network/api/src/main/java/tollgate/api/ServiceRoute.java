@@ -29,7 +29,6 @@ import tollgate.validator.answer.Reading;
 /** Runs a service's views, and reads its cells and rows. */
 final class ServiceRoute {
   private static final long QUERY_MICROS = 200;
-  private static final long ANSWER_BYTES = 512 << 10;
 
   /** Of heap, for each byte that a value weighs. */
   private static final long VALUE_BYTES_PER_BYTE = 4;
@@ -37,7 +36,11 @@ final class ServiceRoute {
   private static final long WAY_BYTES = 2 << 10;
 
   private record Proved(
-      ServiceQuery.Rows query, List<RecordProof> records, Reply.@Nullable Failure failure) {}
+      ServiceQuery.Rows query, List<RecordProof> records, Reply.@Nullable Failure failure) {
+    long bytes() {
+      return records.stream().mapToLong(it -> WAY_BYTES + it.value().length()).sum();
+    }
+  }
 
   private final LedgerReads reads;
 
@@ -52,11 +55,11 @@ final class ServiceRoute {
 
   private void rows(Request request, Exchange exchange) {
     Name name = LedgerRoutes.name(request);
-    long queryBytes = (long) Weights.DECODED_BYTES_PER_BYTE * exchange.body().length;
-    reads.<Proved>readContracts(
+    reads.<Proved>readGrowing(
         request,
         exchange,
-        new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
+        costOf(exchange),
+        Proved::bytes,
         () -> {
           if (!(ServiceQuery.fromJson(JsonValue.parse(exchange.body()))
               instanceof ServiceQuery.Rows query)) {
@@ -75,9 +78,7 @@ final class ServiceRoute {
             return;
           }
           RowProof proof = new RowProof(name, found.query(), found.records(), reading.certified());
-          long bytes =
-              found.records().stream().mapToLong(it -> WAY_BYTES + it.value().length()).sum();
-          Weight weight = Weight.of(bytes, VALUE_BYTES_PER_BYTE * bytes);
+          Weight weight = Weight.of(found.bytes(), VALUE_BYTES_PER_BYTE * found.bytes());
           Replies.reply(request, exchange, weight, proof::encode, proof::toJson);
         });
   }
@@ -102,11 +103,11 @@ final class ServiceRoute {
 
   private void query(Request request, Exchange exchange) {
     Name name = LedgerRoutes.name(request);
-    long queryBytes = (long) Weights.DECODED_BYTES_PER_BYTE * exchange.body().length;
-    reads.readContracts(
+    reads.<Reply>readGrowing(
         request,
         exchange,
-        new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
+        costOf(exchange),
+        it -> it instanceof Reply.Answer answer ? bytesOf(answer) : 0,
         () -> {
           ServiceQuery query = ServiceQuery.fromJson(JsonValue.parse(exchange.body()));
           return query instanceof ServiceQuery.View
@@ -114,6 +115,15 @@ final class ServiceRoute {
               : ledger -> ask(ledger, name, query);
         },
         reading -> reply(reading, exchange));
+  }
+
+  private static LedgerReads.Cost costOf(Exchange exchange) {
+    long queryBytes = (long) Weights.DECODED_BYTES_PER_BYTE * exchange.body().length;
+    return new LedgerReads.Cost(QUERY_MICROS, queryBytes);
+  }
+
+  private static long bytesOf(Reply.Answer answer) {
+    return VALUE_BYTES_PER_BYTE * answer.value().weightBytes();
   }
 
   private static Reply ask(Contracts ledger, Name name, ServiceQuery query) {
@@ -154,7 +164,7 @@ final class ServiceRoute {
       case Reply.Failure it -> fail(it, exchange);
       case Reply.Answer it -> {
         long height = reading.certified().checkpoint().height();
-        long bytes = VALUE_BYTES_PER_BYTE * it.value().weightBytes();
+        long bytes = bytesOf(it);
         ServiceAnswer answer = new ServiceAnswer(height, it.deployment(), it.value(), it.hasMore());
         exchange.reply(
             Replies.json(Weight.of(bytes, VALUE_BYTES_PER_BYTE * bytes), answer::toJson));

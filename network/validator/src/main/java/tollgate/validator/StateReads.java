@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
@@ -32,6 +31,7 @@ final class StateReads {
   static final int OPEN_MAX = Errands.QUEUED_MAX;
   private static final long MICROS_PER_SECOND = 300_000;
 
+  private static final long SOUND_MICROS = 2_000;
   private static final Unavailable OLD =
       new Unavailable(
           Unavailable.Reason.STALE, "the last certified cut is old by this validator's clock");
@@ -47,6 +47,10 @@ final class StateReads {
   private final Errands errands;
   private final List<Read<?>> open = new ArrayList<>();
   private final NavigableMap<Long, CertifiedCheckpoint> held = new TreeMap<>();
+
+  // Only the worker uses these.
+  private @Nullable Checkpoint soundAt;
+  private long soundUntilMicros;
 
   StateReads(Loop loop, Executor executor, Freshness freshness, Supplier<Phase> phase) {
     this.loop = loop;
@@ -140,6 +144,17 @@ final class StateReads {
     return phase.get().whyClosed().or(() -> Optional.of(OLD).filter(_ -> freshness.isOldByClock()));
   }
 
+  /** On the worker. The check takes longer than most reads, so a burst of them shares one. */
+  private boolean isSound(Ledger ledger) {
+    long now = loop.nowMicros();
+    if (ledger.checkpoint().equals(soundAt) && now < soundUntilMicros) {
+      return true;
+    }
+    soundAt = ledger.isAtItsCheckpoint() ? ledger.checkpoint() : null;
+    soundUntilMicros = now + SOUND_MICROS;
+    return soundAt != null;
+  }
+
   private static Unavailable gone(long height) {
     return new Unavailable(
         Unavailable.Reason.HEIGHT_GONE,
@@ -200,7 +215,7 @@ final class StateReads {
 
     /** State that has gone bad since its checkpoint is not caught as drift until the next cut. */
     private Optional<Answer<Taken<T>>> take(Ledger ledger) {
-      if (!ledger.prove(Hash.ZERO).stateRoot().equals(ledger.checkpoint().stateRoot())) {
+      if (!isSound(ledger)) {
         return Optional.empty();
       }
       return Optional.of(

@@ -35,6 +35,7 @@ final class Budget {
   private long newcomersMicros;
   private long turns;
   private boolean ticking;
+  private @Nullable Discount discount;
 
   Budget(int percent, ScheduledExecutorService loop, LongSupplier clockMicros) {
     this.micros =
@@ -42,6 +43,11 @@ final class Budget {
             percent * 1e6 / 100, percent * SAVED_MICROS_MAX / 100.0, clockMicros.getAsLong());
     this.loop = loop;
     this.clockMicros = clockMicros;
+  }
+
+  Budget with(Discount measured) {
+    discount = measured;
+    return this;
   }
 
   boolean isOverdrawn() {
@@ -87,7 +93,9 @@ final class Budget {
 
   /** Takes the cost of work that has been done already, whatever the debt. */
   void take(long costMicros) {
-    micros.spend(costMicros, clockMicros.getAsLong());
+    long now = clockMicros.getAsLong();
+    micros.spend(
+        discount == null ? costMicros : discount.on(costMicros, !waiting.isEmpty(), now), now);
   }
 
   /** The same for what a turn took beyond its price, if more such turns will follow. */

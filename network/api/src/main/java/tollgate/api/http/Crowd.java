@@ -72,7 +72,8 @@ public final class Crowd {
     this.limits = limits;
     this.loop = loop;
     this.waste = new Budget(limits.wastePercent(), loop, this::nowMicros);
-    this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
+    Budget priced = new Budget(limits.readPercent(), loop, this::nowMicros);
+    this.reads = limits.measuresReads() ? priced.with(new Discount(Discount.Used::now)) : priced;
     this.pushes = new Budget(PUSH_PERCENT, loop, this::nowMicros);
     this.backlogs = new Budget(limits.laggardPercent(), loop, this::nowMicros);
     this.tickers = new Budget(limits.laggardPercent(), loop, this::nowMicros);

@@ -62,6 +62,11 @@ public record Limits(
         0);
   }
 
+  /** Whether reads may fill the API's thread, and so are charged by a {@link Discount}. */
+  boolean measuresReads() {
+    return readPercent > 100;
+  }
+
   /** The share for streams that are behind, and again for those that may skip. */
   int laggardPercent() {
     return Math.min(25, Math.ceilDiv(2 * readPercent, 5));
