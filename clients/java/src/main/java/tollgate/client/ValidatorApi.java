@@ -362,7 +362,9 @@ public final class ValidatorApi {
    */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
     long allowedMs = Client.waitForNews(waitMs);
-    String query = "order=oldest&waitMs=" + allowedMs + "&cursor=" + encode(cursor);
+    String query =
+        "order=oldest&limit=%d&waitMs=%d&cursor=%s"
+            .formatted(History.ITEMS_MAX, allowedMs, encode(cursor));
     return page(subject, query, allowedMs).thenCompose(page -> placed(page, Leg.after(cursor)));
   }
 

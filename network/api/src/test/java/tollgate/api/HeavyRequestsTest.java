@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,34 @@ class HeavyRequestsTest {
       assertThat(linesOf(waiters.getFirst()).readLine()).contains("503");
     } finally {
       for (Socket each : waiters) {
+        each.close();
+      }
+    }
+  }
+
+  @Test
+  void manyViewsThatWaitTogetherAreAllAnswered() throws Exception {
+    String view = "{\"view\": \"any\"}";
+    String request =
+        "POST /v1/names/%s/none/query HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(purse(2), view.length(), view);
+    List<Socket> askers = new ArrayList<>();
+    CountDownLatch allHaveAsked = new CountDownLatch(1);
+    try {
+      validator.blockUntil(allHaveAsked);
+      for (int i = 0; i < 100; i++) {
+        askers.add(new Socket(InetAddress.getLoopbackAddress(), validator.port()));
+        askers.getLast().getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      }
+      // It takes its turn behind them.
+      api.get("/v1/network");
+      allHaveAsked.countDown();
+      for (Socket each : askers) {
+        assertThat(linesOf(each).readLine()).contains("404");
+      }
+    } finally {
+      allHaveAsked.countDown();
+      for (Socket each : askers) {
         each.close();
       }
     }
