@@ -40,6 +40,7 @@
 - [Books that add up](books-from-items.md)
 - [Who did what](who-did-what.md)
 - [Proofs of rows](proofs-of-rows.md)
+- [Fast reads](fast-reads.md)
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
 - [Limited keys](limited-keys.md)

@@ -115,7 +115,9 @@ final class IntentRoutes {
     for (Finding finding : all.values()) {
       long own = 0;
       if (finding instanceof Found it) {
-        own = it.intent().toBytes().length() + it.program().map(p -> p.bytes().length).orElse(0);
+        own =
+            (long) it.intent().toBytes().length()
+                + it.program().map(p -> p.bytes().length).orElse(0);
       }
       bytes += ITEM_BYTES + JSON_BYTES_PER_BYTE * own;
       largest = Math.max(largest, own);

@@ -210,7 +210,7 @@ class RowProofTest {
     Data whole = new Data.Tuple(List.of(new Data.Int(number()), new Data.Text(text())));
     String table = List.of("lines", "lines", "lines", "wide", "empty").get(random.nextInt(5));
     List<Data> fields =
-        table.equals("lines") ? whole.children() : List.of(new Data.Int(4 * random.nextInt(60)));
+        table.equals("lines") ? whole.children() : List.of(new Data.Int(4L * random.nextInt(60)));
     Data near = new Data.Tuple(List.of(whole.children().getFirst(), new Data.Text(text())));
     return new ServiceQuery.Rows(
         table,
