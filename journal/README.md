@@ -44,6 +44,7 @@
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
 - [Limited keys](limited-keys.md)
+- [Guardians](guardians.md)
 - [Passkeys, P-256 and outside signers](passkeys.md)
 - [Ceilings, bound purses and co-signing](ceilings-and-bound-purses.md)
 - [One deposit for all that is kept](deposit.md)

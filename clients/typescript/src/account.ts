@@ -1,6 +1,6 @@
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { recordIn } from "./assets.js";
-import type { Seat } from "./clauses.js";
+import type { Role, Seat } from "./clauses.js";
 import type { Committee } from "./committee.js";
 import type { PublicKey, Signer } from "./key.js";
 import { type KeyLimits, type LimitedKey, meterOf } from "./limits.js";
@@ -22,12 +22,12 @@ export class Account {
   /**
    * @param owners as from `client.owners`
    * @param keys the owners who sign: those at hand, and the `tgpub1…` of any who will sign later
-   * @param isLimited set by {@link limited}
+   * @param role set if its "owners" are really the keys of that role
    */
   constructor(
     readonly owners: Owners,
     readonly keys: readonly Holder[],
-    readonly isLimited = false,
+    readonly role?: Role,
   ) {
     this.publicKey = checkOwners(owners).name;
     for (const key of keys.map(publicKeyOf))
@@ -54,7 +54,7 @@ export class Account {
     return new Account(
       { ...owners, threshold: 1, keys: [{ key: found.key, serial: found.serial }] },
       [key],
-      true,
+      "limited",
     );
   }
 
@@ -95,7 +95,7 @@ export class Account {
     const next = keys.map(publicKeyOf).map((key) => this.#find(key) ?? { key, serial: version });
     return new Account(
       {
-        name: this.publicKey,
+        ...this.owners,
         version,
         threshold,
         keys: next.sort(byKey),
@@ -118,6 +118,47 @@ export class Account {
     const others = this.#limitedBut(publicKeyOf(holder));
     demand(others.length < this.owners.limited.length, "that is no limited key of this account");
     return this.#withLimited(others);
+  }
+
+  /** The same with other guardians, or with none if the list is empty. */
+  withGuardians(holders: readonly Holder[], threshold: number, delayMs: number): Account {
+    const { name, keys, limited } = this.owners;
+    const version = this.owners.version + 1;
+    const guardians = { serial: version, threshold, delayMs, keys: holders.map(publicKeyOf) };
+    return new Account(
+      {
+        name,
+        version,
+        threshold: this.owners.threshold,
+        keys,
+        limited,
+        ...(holders.length > 0 && { guardians }),
+      },
+      this.keys,
+    );
+  }
+
+  /** The same in its next version. Like any change, that cancels a recovery. */
+  renewed(): Account {
+    return this.#withLimited([...this.owners.limited]);
+  }
+
+  /** An account as its guardians sign for it, to propose new owners. */
+  static guarded(owners: Owners, holders: readonly Holder[]): Account {
+    demand(owners.guardians !== undefined, "that account has no guardians");
+    const { threshold, keys } = owners.guardians;
+    return new Account(
+      { ...owners, threshold, keys: keys.map((key) => ({ key, serial: 0 })) },
+      holders,
+      "guardians",
+    );
+  }
+
+  /** The account as a recovery will leave it. Nothing that any earlier key has signed holds. */
+  recoveredBy(holders: readonly Holder[], threshold = 1): Account {
+    const version = this.owners.version + 1;
+    const keys = holders.map((it) => ({ key: publicKeyOf(it), serial: version })).sort(byKey);
+    return new Account({ ...this.owners, version, threshold, keys, limited: [] }, holders);
   }
 
   #limitedBut(key: PublicKey): LimitedKey[] {
@@ -148,6 +189,8 @@ export interface Control {
     readonly asset: Hash;
     readonly amount: bigint;
   }[];
+  /** The owners whom its guardians have proposed, and from when those may take over. */
+  readonly recovery?: { readonly next: Owners; readonly fromMs: number };
   readonly height: number;
   readonly timeMs: number;
 }
@@ -169,7 +212,7 @@ export function verifyOwners(proof: Uint8Array, committee: Committee): Certified
   });
 }
 
-function readRecord(from: Decoder, timeMs: number): Pick<Control, "owners" | "left"> {
+function readRecord(from: Decoder, timeMs: number): Pick<Control, "owners" | "left" | "recovery"> {
   const address = from.hash();
   from.nat(); // its version
   const owners = Decoder.whole(from.bytes(), decodeOwners);
@@ -180,6 +223,8 @@ function readRecord(from: Decoder, timeMs: number): Pick<Control, "owners" | "le
     }),
   );
   from.list(() => [from.hash(), from.nat()]); // its deposits
+  const [proposal, proposedMs] = [from.bytes(), from.nat()];
+  const fromMs = proposedMs + (owners.guardians?.delayMs ?? 0);
   const left = owners.limited
     .filter((it) => timeMs <= it.untilMs)
     .flatMap((it) =>
@@ -189,5 +234,11 @@ function readRecord(from: Decoder, timeMs: number): Pick<Control, "owners" | "le
         amount: amount - (used.get(meterOf(address, it, asset)) ?? 0n),
       })),
     );
-  return { owners, left };
+  return {
+    owners,
+    left,
+    ...(proposal.length > 0 && {
+      recovery: { next: Decoder.whole(proposal, decodeOwners), fromMs },
+    }),
+  };
 }

@@ -11,7 +11,11 @@ import {
   type Owners,
 } from "./owners.js";
 
-const [CEILING, APPROVERS, CHANGE, SEATS, LIMITED] = [1, 2, 3, 4, 5];
+const [CEILING, APPROVERS, CHANGE, SEATS, ROLE] = [1, 2, 3, 4, 5];
+
+/** In the order of their encoding, from 1. */
+const ROLES = ["limited", "guardians", "successors"] as const;
+export type Role = (typeof ROLES)[number];
 
 /** Who signs in the place of an owner whose own key has been replaced. */
 export interface Seat {
@@ -28,14 +32,14 @@ export interface Clauses {
   readonly change?: Owners;
   /** Each counts only for the owners that are named before it. */
   readonly seats?: readonly Seat[];
-  /** Whether the first signer's one approver is a limited key. */
-  readonly isLimited?: true;
+  /** As what the first signer's approvers sign, unless as its owners. */
+  readonly role?: Role;
 }
 
 type Signed = Clauses & { readonly signers: readonly PublicKey[] };
 
-export function countClauses({ ceiling, approvers, change, seats, isLimited }: Clauses): number {
-  return [ceiling, approvers, change, seats, isLimited].filter((it) => it !== undefined).length;
+export function countClauses({ ceiling, approvers, change, seats, role }: Clauses): number {
+  return [ceiling, approvers, change, seats, role].filter((it) => it !== undefined).length;
 }
 
 export function encodeClauses(clauses: Clauses, out: Encoder): Encoder {
@@ -45,19 +49,19 @@ export function encodeClauses(clauses: Clauses, out: Encoder): Encoder {
   if (approvers) out.u8(APPROVERS).list(approvers, (keys) => encodeKeys(keys, out));
   if (change) encodeOwners(change, out.u8(CHANGE));
   if (seats) out.u8(SEATS).list(seats, (it) => encodeKeys(it.approvers, out.hash(it.name)));
-  return clauses.isLimited ? out.u8(LIMITED) : out;
+  return clauses.role ? out.u8(ROLE).u8(ROLES.indexOf(clauses.role) + 1) : out;
 }
 
 export function decodeClauses(from: Decoder): Clauses {
   let [clauses, last]: [Clauses, number] = [{}, 0];
   for (let left = from.nat(); left > 0; left--) {
     const tag = from.u8();
-    demand(tag > last && tag <= LIMITED, "a clause is unknown, or out of order");
+    demand(tag > last && tag <= ROLE, "a clause is unknown, or out of order");
     last = tag;
     if (tag === CEILING) clauses = { ceiling: from.tokens() };
     else if (tag === APPROVERS)
       clauses = { ...clauses, approvers: from.list(() => decodeKeys(from)) };
-    else if (tag === LIMITED) clauses = { ...clauses, isLimited: true };
+    else if (tag === ROLE) clauses = { ...clauses, role: ROLES[from.u8() - 1] };
     else if (tag === CHANGE) clauses = { ...clauses, change: decodeOwners(from) };
     else
       clauses = {

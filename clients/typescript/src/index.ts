@@ -11,8 +11,8 @@ export {
 } from "./assets.js";
 export { Account, type Control, verifyOwners } from "./account.js";
 export type { KeyLimits, LimitedKey } from "./limits.js";
-export type { OwnerKey, Owners } from "./owners.js";
-export { replaceOwners } from "./replace-owners.js";
+export type { Guardians, OwnerKey, Owners } from "./owners.js";
+export { finishRecovery, replaceOwners } from "./replace-owners.js";
 export type { Bindings } from "./bindings.js";
 export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";

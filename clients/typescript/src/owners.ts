@@ -23,6 +23,16 @@ export interface Owners {
   readonly keys: readonly OwnerKey[];
   /** The keys that sign for it within limits. */
   readonly limited: readonly LimitedKey[];
+  readonly guardians?: Guardians;
+}
+
+/** Any `threshold` of the keys may propose new owners, who can take over after `delayMs`. */
+export interface Guardians {
+  /** The version that named them. */
+  readonly serial: number;
+  readonly threshold: number;
+  readonly delayMs: number;
+  readonly keys: readonly PublicKey[];
 }
 
 export const byKey = (a: OwnerKey, b: OwnerKey): number => (a.key < b.key ? -1 : 1);
@@ -62,12 +72,27 @@ export function decodeOwners(from: Decoder): Owners {
     threshold: from.nat(),
     keys: decodeKeys(from),
     limited: from.list(() => decodeLimitedKey(from), LIMITED_MAX),
+    ...(from.bool() && {
+      guardians: {
+        serial: from.nat(),
+        threshold: from.nat(),
+        delayMs: from.nat(),
+        keys: from.list(() => from.hash(), OWNERS_MAX),
+      },
+    }),
   });
 }
 
 export function encodeOwners(owners: Owners, out: Encoder): Encoder {
-  const { name, version, threshold, keys, limited } = owners;
-  return encodeKeys(keys, out.hash(name).nat(version).nat(threshold)).list(limited, (it) =>
+  const { name, version, threshold, keys, limited, guardians } = owners;
+  encodeKeys(keys, out.hash(name).nat(version).nat(threshold)).list(limited, (it) =>
     encodeLimitedKey(it, out),
   );
+  if (!guardians) return out.bool(false);
+  return out
+    .bool(true)
+    .nat(guardians.serial)
+    .nat(guardians.threshold)
+    .nat(guardians.delayMs)
+    .list(guardians.keys, (key) => out.hash(key));
 }

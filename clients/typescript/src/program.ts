@@ -136,13 +136,13 @@ export class Program {
     const approvers = signers.map(
       (name) => accounts.find((it) => it.publicKey === name)?.approvers ?? [],
     );
-    const limited = accounts.filter((it) => it.isLimited);
+    const special = accounts.filter((it) => it.role !== undefined);
     demand(
-      limited.every((it) => it.publicKey === caller),
-      "a limited key signs only for the caller",
+      special.every((it) => it.publicKey === caller),
+      "only owners sign for another than the caller",
     );
     const intent = {
-      ...(limited.length > 0 && { isLimited: true as const }),
+      ...(special[0] && { role: special[0].role }),
       ...(approvers.some((keys) => keys.length > 0) && { approvers }),
       ...seatsClause(accounts.flatMap((it) => it.seatsOf(it.approvers))),
       networkId: network.networkId,

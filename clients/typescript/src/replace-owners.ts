@@ -1,5 +1,5 @@
 import { hex } from "@scure/base";
-import type { Account } from "./account.js";
+import { Account } from "./account.js";
 import { seatsClause } from "./clauses.js";
 import { demand } from "./codec.js";
 import { Deployment } from "./deployment.js";
@@ -11,23 +11,35 @@ import { type Call, Program, signedAtHand } from "./program.js";
 const EMPTY_BLOCK =
   "03000105706179657200000000000000000000000000000009000002000b001100000f00000000";
 
+type Change = Omit<Call, "signers" | "arguments" | "imports">;
+
 /**
  * A deployment that makes `next` of an account, from the cut after its own. Each new key must sign
  * it, so a mistyped one locks no one out. The `SigningKey`s of both sign now.
  *
- * @param next from `account.withOwners`, `allowing` or `revoking`
+ * @param next from `account.withOwners`, or a like method. If `account` is from `Account.guarded`, this only
+ *   proposes it: take it from `recoveredBy`, and name a `payer` that is not the account
  */
 export function replaceOwners(
   network: Domain,
   account: Account,
   next: Account,
-  call: Omit<Call, "signers" | "arguments" | "imports"> = {},
+  call: Change = {},
 ): Deployment {
   demand(
     next.publicKey === account.publicKey && next.owners.version === account.owners.version + 1,
-    "the next owners must come from account.withOwners, allowing or revoking",
+    "the next owners must come from account.withOwners, or a like method",
   );
-  demand(!account.isLimited, "only owners change keys");
+  demand(account.role !== "limited", "only owners change keys");
+  return change(network, account, next, call);
+}
+
+/** Makes `next` of an account, once the delay after its guardians' proposal is over. */
+export function finishRecovery(network: Domain, next: Account, call: Change = {}): Deployment {
+  return change(network, new Account(next.owners, next.keys, "successors"), next, call);
+}
+
+function change(network: Domain, account: Account, next: Account, call: Change): Deployment {
   const bytes = hex.decode(EMPTY_BLOCK);
   const { intent } = Program.ofBlock(bytes).call(network, { ...call, signers: [account] });
   const seats = seatsClause([...(intent.seats ?? []), ...next.seatsOf(newcomersOf(next.owners))]);

@@ -10,6 +10,7 @@ import {
   Client,
   replaceOwners,
   Deployment,
+  finishRecovery,
   p256Signer,
   TOKEN,
   Purse,
@@ -204,6 +205,37 @@ test("a limited key pays within its allowance, until it is revoked", async () =>
     (await new Client(net.network, { patienceMs: 1_500 }).submit(spend())).kind,
     "unknown",
   );
+});
+
+test("guardians propose new owners, who must wait, and the owners cancel", async () => {
+  const [lost, friend, heir] = [27, 28, 29].map((it) => SigningKey.development(it)) as [
+    SigningKey,
+    SigningKey,
+    SigningKey,
+  ];
+  const firm = Account.first(lost).withGuardians([friend], 1, 3_600_000);
+  await net.reach((await net.submit(replaceOwners(net.network, Account.first(lost), firm))).height);
+  const guardians = Account.guarded(firm.owners, [friend]);
+  const next = guardians.recoveredBy([heir]);
+  const proposal = replaceOwners(net.network, guardians, next, { purses: { payer } });
+  const { height, timeMs } = await net.submit(
+    Deployment.parse(proposal.toText()).sponsoredBy(sponsor),
+  );
+  const seen = await net.client.owners(firm.address, height);
+  assert.deepEqual(
+    [seen.owners, seen.recovery],
+    [firm.owners, { next: next.owners, fromMs: timeMs + 3_600_000 }],
+  );
+  await net.reach(height);
+  const early = await new Client(net.network, { patienceMs: 1_500 }).submit(
+    finishRecovery(net.network, next),
+  );
+  assert.match(
+    "problem" in early ? early.problem.message : early.kind,
+    /its recovery can be finished from/,
+  );
+  const cancel = await net.submit(replaceOwners(net.network, firm, firm.renewed()));
+  assert.equal((await net.client.owners(firm.address, cancel.height)).recovery, undefined);
 });
 
 test("a sponsor pays for fuel, but lends no purse and no voice", async () => {

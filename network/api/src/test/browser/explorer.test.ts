@@ -244,6 +244,20 @@ visit("a purse shows who signs for it now", async (page) => {
   await cardOf(page, "Owners").getByText(formatPublicKey(next.publicKey)).waitFor();
 });
 
+visit("and that its guardians are recovering it", async (page) => {
+  const [first, friend] = [Account.first(SigningKey.development(26)), SigningKey.development(25)];
+  const firm = first.withGuardians([friend], 1, 7_200_000);
+  await net.reach((await net.submit(replaceOwners(net.network, first, firm))).height);
+  const [guardians, payer] = [Account.guarded(firm.owners, [friend]), Purse.of(alice)];
+  const proposal = replaceOwners(net.network, guardians, guardians.recoveredBy([friend]), {
+    purses: { payer },
+  });
+  await net.reach((await net.submit(proposal.sponsoredBy(alice))).height);
+  await search(page, formatAddress(first.address));
+  for (const text of ["A recovery is under way", "a notice of 2 h"])
+    await cardOf(page, "Owners").getByText(text).waitFor();
+});
+
 visit("and what its limited keys may still do", async (page) => {
   const first = Account.first(SigningKey.development(27));
   const allowances = [{ asset: TOKEN, amount: 1_500n }];

@@ -10,6 +10,12 @@ public sealed interface KeyEffect {
   record Change(SignerRecord next, long units) implements KeyEffect {}
 
   /**
+   * Guardians propose the next version. It leaves the present one, so that they cannot outrace its
+   * owners.
+   */
+  record Proposal(SignerRecord next) implements KeyEffect {}
+
+  /**
    * A limited key has signed.
    *
    * @param draws what the call draws, by meter

@@ -73,6 +73,8 @@ final class Launch {
     transaction.step(instance.unwrapSteps());
     if (call.keys() instanceof KeyEffect.Change change) {
       SignerRecords.replace(transaction, change.next());
+    } else if (call.keys() instanceof KeyEffect.Proposal proposal) {
+      SignerRecords.propose(transaction, proposal.next());
     }
     Bindings bindings = Bindings.of(call);
     Service service = direct.service();

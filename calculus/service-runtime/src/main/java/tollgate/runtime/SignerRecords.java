@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.SignerRecord;
@@ -15,16 +16,10 @@ import tollgate.runtime.storage.Records;
 final class SignerRecords {
   private SignerRecords() {}
 
-  /** Of two changes of one version in a cut, the second faults. */
   static void replace(Transaction transaction, SignerRecord next) {
     Records records = transaction.cut.services.records;
     Hash key = SignerRecord.keyOf(next.address());
-    byte[] stored = records.get(key);
-    SignerRecord present = stored == null ? null : SignerRecord.of(stored);
-    if (next.version() != (present == null ? 1 : present.version() + 1)) {
-      throw new Fault(Fault.Reason.NO_RIGHT, "the account's owners have just been replaced");
-    }
-    transaction.cut.count(2 * Prices.rowTicks(0));
+    SignerRecord present = before(transaction, next);
     SignerRecord written = present == null ? next : next.after(present);
     long growth = written.units() - (present == null ? 0 : present.units());
     if (growth > 0) {
@@ -34,6 +29,26 @@ final class SignerRecords {
       enrol(records, next.address());
     }
     records.put(key, written.toBytes());
+  }
+
+  static void propose(Transaction transaction, SignerRecord next) {
+    SignerRecord present = Objects.requireNonNull(before(transaction, next));
+    transaction.cut.services.records.put(
+        SignerRecord.keyOf(next.address()),
+        present.proposing(next.owners(), transaction.cut.timeMs).toBytes());
+  }
+
+  /**
+   * The version that this one follows. Of two changes of one version in a cut, the second faults.
+   */
+  private static @Nullable SignerRecord before(Transaction transaction, SignerRecord next) {
+    byte[] stored = transaction.cut.services.records.get(SignerRecord.keyOf(next.address()));
+    SignerRecord present = stored == null ? null : SignerRecord.of(stored);
+    if (next.version() != (present == null ? 1 : present.version() + 1)) {
+      throw new Fault(Fault.Reason.NO_RIGHT, "the account's owners have just been replaced");
+    }
+    transaction.cut.count(2 * Prices.rowTicks(0));
+    return present;
   }
 
   private static void enrol(Records records, Hash address) {

@@ -27,6 +27,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Role;
 import tollgate.protocol.Window;
 import tollgate.schema.WholeText;
 
@@ -105,6 +106,25 @@ public final class Draft {
     draft.keys.addAll(next.allKeys());
     draft.change = next;
     return draft;
+  }
+
+  /**
+   * Proposes new owners, from {@link Owners#recoveredBy}. Another than the account must pay: name
+   * its purse, and sign with {@link #fundedBy}.
+   *
+   * @param guardians those at hand, each a key or an account
+   */
+  public static Draft proposingOwners(
+      Domain network, Owners present, List<Signatory> guardians, Signatory next) {
+    return replacingOwners(
+        network,
+        Signatory.of(Signatory.asSeenByGuardians(present), guardians).as(Role.GUARDIANS),
+        next);
+  }
+
+  /** Makes those its owners, once the delay is over. */
+  public static Draft finishingRecovery(Domain network, Signatory next) {
+    return replacingOwners(network, next.as(Role.SUCCESSORS), next);
   }
 
   /** Adds a sponsor who also agrees to what the program draws from their purses. */
@@ -275,11 +295,11 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
-    for (Signatory account : accounts) {
-      intent = account.approving(intent, willing);
-    }
     if (change != null) {
       intent = change.succeeding(intent, willing);
+    }
+    for (Signatory account : accounts) {
+      intent = account.approving(intent, willing);
     }
     if (ceiling.isPresent()) {
       intent = intent.withCeiling(ceiling.getAsLong());
@@ -293,7 +313,11 @@ public final class Draft {
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (UserKey key : keys) {
-      deployment = intent.keys().contains(key.publicKey()) ? deployment.signedBy(key) : deployment;
+      boolean isFunder = funders.stream().anyMatch(it -> it.publicKey().equals(key.publicKey()));
+      deployment =
+          intent.keys().contains(key.publicKey()) && !isFunder
+              ? deployment.signedBy(key)
+              : deployment;
     }
     for (UserKey key : funders) {
       deployment = deployment.fundedBy(key);

@@ -9,19 +9,20 @@ import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.UserKey;
+import tollgate.protocol.Guardians;
 import tollgate.protocol.Intent;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Role;
 
 /**
  * An account, and those of its owners' keys that are at hand.
  *
  * @param accounts the owners whose own keys have been replaced
- * @param isLimited whether its one "owner" is really a limited key
+ * @param role unless that is {@code OWNERS}, its "owners" are really the keys of that role
  */
-public record Signatory(
-    Owners owners, List<UserKey> keys, List<Signatory> accounts, boolean isLimited) {
+public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accounts, Role role) {
   public Signatory {
     keys = List.copyOf(keys);
     accounts = List.copyOf(accounts);
@@ -38,7 +39,7 @@ public record Signatory(
   }
 
   public Signatory(Owners owners, List<UserKey> keys) {
-    this(owners, keys, List.of(), false);
+    this(owners, keys, List.of(), Role.OWNERS);
   }
 
   /** A key that signs for itself. */
@@ -57,12 +58,12 @@ public record Signatory(
         accounts.add(owner);
       }
     }
-    return new Signatory(owners, keys, accounts, false);
+    return new Signatory(owners, keys, accounts, Role.OWNERS);
   }
 
   /** An account as one of its limited keys signs for it. */
   public static Signatory limited(Owners owners, UserKey key) {
-    return of(asSeenBy(key.publicKey(), owners), List.of(of(key))).asLimited();
+    return of(asSeenBy(key.publicKey(), owners), List.of(of(key))).as(Role.LIMITED);
   }
 
   /** An account with one of its limited keys in the place of its owners. */
@@ -77,9 +78,21 @@ public record Signatory(
     return new Owners(owners.name(), owners.version(), 1, List.of(found.holder()));
   }
 
-  /** For one whose owners came from {@link #asSeenBy}. */
-  public Signatory asLimited() {
-    return new Signatory(owners, keys, accounts, true);
+  /** An account with its guardians in the place of its owners. */
+  public static Owners asSeenByGuardians(Owners owners) {
+    Guardians guardians =
+        owners
+            .guardians()
+            .orElseThrow(() -> new MalformedException("that account has no guardians"));
+    return new Owners(
+        owners.name(),
+        owners.version(),
+        guardians.threshold(),
+        guardians.keys().stream().sorted().map(it -> new Owner(it, 0)).toList());
+  }
+
+  public Signatory as(Role other) {
+    return new Signatory(owners, keys, accounts, other);
   }
 
   /** It stands for the account as a signer, and in purses. */
@@ -117,12 +130,14 @@ public record Signatory(
   public Intent approving(Intent intent, Collection<PublicKey> willing) {
     List<Owner> chosen = choose(willing);
     return seating(
-        isLimited ? intent.limitedTo(name(), chosen.getFirst()) : intent.approvedBy(name(), chosen),
+        role == Role.OWNERS
+            ? intent.approvedBy(name(), chosen)
+            : intent.approvedAs(role, name(), chosen),
         chosen,
         willing);
   }
 
-  /** Makes these the next owners of an intent's first signer. */
+  /** Makes these the next owners of an intent's first signer. Do that before {@link #approving}. */
   public Intent succeeding(Intent intent, Collection<PublicKey> willing) {
     return seating(intent.changingTo(owners), owners.newcomers(), willing);
   }

@@ -1,5 +1,7 @@
 package tollgate.merge;
 
+import java.util.List;
+import java.util.function.UnaryOperator;
 import tollgate.protocol.Refusal;
 
 /** What the merge decides for one claim. */
@@ -14,4 +16,11 @@ public sealed interface Ruling {
   }
 
   record Refuse(Refusal refusal) implements Ruling {}
+
+  /** The same rulings, with each refusal put in other words. */
+  static List<Ruling> reworded(List<Ruling> rulings, UnaryOperator<Refusal> words) {
+    return rulings.stream()
+        .map(it -> it instanceof Refuse(Refusal why) ? new Refuse(words.apply(why)) : it)
+        .toList();
+  }
 }

@@ -1,5 +1,6 @@
 package tollgate.protocol;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -18,9 +19,14 @@ public final class Authority {
    * Why they may not, if so.
    *
    * @param replaced gives the owners behind a signer's address, unless it has its first key
+   * @param recoveries is asked only about such an address
    */
   public static Optional<String> lackIn(
-      Intent intent, Parties parties, long timeMs, Function<Hash, Optional<Owners>> replaced) {
+      Intent intent,
+      Parties parties,
+      long timeMs,
+      Function<Hash, Optional<Owners>> replaced,
+      Function<Hash, Optional<Recovery>> recoveries) {
     for (int i = 0; i < intent.signers().size(); i++) {
       Hash address = parties.signers().get(i);
       Optional<Owners> found = replaced.apply(address);
@@ -31,9 +37,13 @@ public final class Authority {
       Owners owners = found.orElse(Owners.first(name));
       List<Owner> approvers = intent.approversOf(i);
       Optional<String> lack =
-          (i == 0 && intent.isLimited()
-                  ? lackAsLimited(intent, owners, timeMs)
-                  : lackAmong(approvers, owners))
+          (switch (i == 0 ? intent.role() : Role.OWNERS) {
+                case OWNERS -> lackAmong(approvers, owners);
+                case LIMITED -> lackAsLimited(intent, owners, timeMs);
+                case GUARDIANS -> lackAsGuardians(intent, owners);
+                case SUCCESSORS ->
+                    lackAsSuccessors(intent, found.flatMap(_ -> recoveries.apply(address)), timeMs);
+              })
               .or(() -> lackBehind(name, approvers, intent, replaced));
       if (lack.isEmpty() && i == 0 && intent.change().isPresent()) {
         Owners next = intent.change().get();
@@ -72,6 +82,38 @@ public final class Authority {
       }
     }
     return Optional.empty();
+  }
+
+  private static Optional<String> lackAsGuardians(Intent intent, Owners owners) {
+    Guardians guardians = owners.guardians().orElse(null);
+    if (guardians == null) {
+      return Optional.of("it has no guardians, so it cannot be recovered");
+    }
+    List<Owner> approvers = intent.approversOf(0);
+    if (approvers.size() < guardians.threshold()
+        || !approvers.stream().allMatch(it -> guardians.keys().contains(it.key()))) {
+      return Optional.of(guardians.threshold() + " of its present guardians must sign");
+    }
+    if (intent.purses().getFirst().policy().keys().contains(owners.name())) {
+      return Optional.of("its guardians cannot pay from its purses");
+    }
+    Owners next = intent.change().orElseThrow();
+    return next.equals(
+            owners.recoveredBy(next.threshold(), next.keys().stream().map(Owner::key).toList()))
+        ? Optional.empty()
+        : Optional.of("guardians propose only new owners, in the place of its present ones");
+  }
+
+  private static Optional<String> lackAsSuccessors(
+      Intent intent, Optional<Recovery> recovery, long timeMs) {
+    Owners next = intent.change().orElseThrow();
+    if (recovery.filter(it -> it.next().equals(next)).isEmpty()) {
+      return Optional.of("no recovery for these owners is under way");
+    }
+    return timeMs < recovery.get().fromMs()
+        ? Optional.of(
+            "its recovery can be finished from " + Instant.ofEpochMilli(recovery.get().fromMs()))
+        : lackAmong(intent.approversOf(0), next);
   }
 
   private static Optional<String> lackAmong(List<Owner> approvers, Owners owners) {

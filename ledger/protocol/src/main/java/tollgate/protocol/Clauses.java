@@ -20,22 +20,22 @@ import tollgate.crypto.PublicKey;
  * @param change the first signer's next owners
  * @param seats who signs for those approvers and new owners whose own keys have been replaced. Each
  *     counts only for those that are named before it, so none can rest on itself
- * @param isLimited whether the first signer's one approver is a limited key
+ * @param role as what the first signer's approvers sign
  */
 public record Clauses(
     OptionalLong ceiling,
     List<List<Owner>> approvers,
     Optional<Owners> change,
     List<Seat> seats,
-    boolean isLimited) {
+    Role role) {
   public static final Clauses NONE =
-      new Clauses(OptionalLong.empty(), List.of(), Optional.empty(), List.of(), false);
+      new Clauses(OptionalLong.empty(), List.of(), Optional.empty(), List.of(), Role.OWNERS);
 
   private static final int CEILING = 1;
   private static final int APPROVERS = 2;
   private static final int CHANGE = 3;
   private static final int SEATS = 4;
-  private static final int LIMITED = 5;
+  private static final int ROLE = 5;
 
   public Clauses {
     Require.that(ceiling.orElse(0) >= 0, "a ceiling is not negative");
@@ -44,9 +44,12 @@ public record Clauses(
         approvers.isEmpty() || approvers.stream().anyMatch(it -> !it.isEmpty()),
         "a list of approvers names at least one");
     Require.that(
-        !isLimited
+        role != Role.LIMITED
             || (change.isEmpty() && !approvers.isEmpty() && approvers.getFirst().size() == 1),
         "a limited key signs alone for the first signer, and changes no keys");
+    Require.that(
+        role == Role.OWNERS || role == Role.LIMITED || change.isPresent(),
+        "a recovery only changes keys");
     seats = List.copyOf(seats);
     Require.count(seats, 0, Seat.COUNT_MAX, "replaced owners");
     Require.that(
@@ -64,21 +67,21 @@ public record Clauses(
     List<List<Owner>> approvers = List.of();
     Optional<Owners> change = Optional.empty();
     List<Seat> seats = List.of();
-    boolean isLimited = false;
-    int count = in.natUpTo(LIMITED);
+    Role role = Role.OWNERS;
+    int count = in.natUpTo(ROLE);
     for (int i = 0, last = 0; i < count; i++) {
       int tag = in.u8();
-      Require.that(tag > last && tag <= LIMITED, "a clause is unknown, or out of order");
+      Require.that(tag > last && tag <= ROLE, "a clause is unknown, or out of order");
       last = tag;
       switch (tag) {
         case CEILING -> ceiling = OptionalLong.of(in.nat());
         case APPROVERS -> approvers = in.list(Intent.SIGNERS_MAX, Owner::decodeAll);
         case CHANGE -> change = Optional.of(Owners.decode(in));
         case SEATS -> seats = in.list(Seat.COUNT_MAX, Seat::decode);
-        default -> isLimited = true;
+        default -> role = in.tag(Role.values());
       }
     }
-    Clauses clauses = new Clauses(ceiling, approvers, change, seats, isLimited);
+    Clauses clauses = new Clauses(ceiling, approvers, change, seats, role);
     Require.that(count > 0 && count == clauses.count(), "a clause is empty");
     return clauses;
   }
@@ -88,7 +91,7 @@ public record Clauses(
         + (approvers.isEmpty() ? 0 : 1)
         + (change.isPresent() ? 1 : 0)
         + (seats.isEmpty() ? 0 : 1)
-        + (isLimited ? 1 : 0);
+        + (role == Role.OWNERS ? 0 : 1);
   }
 
   Encoder encode(Encoder out) {
@@ -101,7 +104,7 @@ public record Clauses(
     if (!seats.isEmpty()) {
       out.u8(SEATS).list(seats, Seat::encode);
     }
-    return isLimited ? out.u8(LIMITED) : out;
+    return role == Role.OWNERS ? out : out.u8(ROLE).u8(role.ordinal());
   }
 
   /** The keys whose signatures an intent with these signers needs, each once. */

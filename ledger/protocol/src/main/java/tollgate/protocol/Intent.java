@@ -140,7 +140,7 @@ public record Intent(
   public Intent withCeiling(long tokens) {
     return with(
         new Clauses(
-            OptionalLong.of(tokens), clauses.approvers(), change(), clauses.seats(), isLimited()));
+            OptionalLong.of(tokens), clauses.approvers(), change(), clauses.seats(), role()));
   }
 
   /** The same, with some of a signer's owners signing for it. */
@@ -156,7 +156,7 @@ public record Intent(
                 ? Collections.nCopies(signers.size(), List.of())
                 : clauses.approvers());
     all.set(signers.indexOf(signer), sorted);
-    return with(new Clauses(ceiling(), all, change(), clauses.seats(), isLimited()));
+    return with(new Clauses(ceiling(), all, change(), clauses.seats(), role()));
   }
 
   /**
@@ -166,31 +166,42 @@ public record Intent(
     List<Seat> seats = new ArrayList<>(clauses.seats());
     seats.removeIf(it -> it.name().equals(owner));
     seats.add(new Seat(owner, owners.stream().sorted(Comparator.comparing(Owner::key)).toList()));
-    return with(new Clauses(ceiling(), clauses.approvers(), change(), seats, isLimited()));
+    return with(new Clauses(ceiling(), clauses.approvers(), change(), seats, role()));
   }
 
   /** The same, replacing its first signer's owners. Its program must be the {@link EmptyBlock}. */
   public Intent changingTo(Owners next) {
     return with(
-        new Clauses(
-            ceiling(), clauses.approvers(), Optional.of(next), clauses.seats(), isLimited()));
+        new Clauses(ceiling(), clauses.approvers(), Optional.of(next), clauses.seats(), role()));
   }
 
   /** The same, with one of a signer's limited keys signing for it. */
   public Intent limitedTo(PublicKey signer, Owner key) {
-    Require.that(signer.equals(signers.getFirst()), "a limited key signs only for the caller");
+    return approvedAs(Role.LIMITED, signer, List.of(key));
+  }
+
+  /**
+   * The same, with keys that are not its owners signing for the first signer. For a recovery, give
+   * the change first.
+   */
+  public Intent approvedAs(Role role, PublicKey signer, List<Owner> keys) {
+    Require.that(signer.equals(signers.getFirst()), "only owners sign for another than the caller");
     return with(
         new Clauses(
             ceiling(),
-            approvedBy(signer, List.of(key)).clauses.approvers(),
+            approvedBy(signer, keys).clauses.approvers(),
             change(),
             clauses.seats(),
-            true));
+            role));
   }
 
   /** Whether a limited key signs for its first signer. */
   public boolean isLimited() {
-    return clauses.isLimited();
+    return role() == Role.LIMITED;
+  }
+
+  public Role role() {
+    return clauses.role();
   }
 
   private Intent with(Clauses other) {

@@ -19,7 +19,12 @@ import tollgate.kernel.service.SignerRecord;
  * @param limited the keys that sign for it within limits
  */
 public record Owners(
-    PublicKey name, long version, int threshold, List<Owner> keys, List<LimitedKey> limited) {
+    PublicKey name,
+    long version,
+    int threshold,
+    List<Owner> keys,
+    List<LimitedKey> limited,
+    Optional<Guardians> guardians) {
   /** The owners of an account. */
   public static final int KEYS_MAX = 8;
 
@@ -37,6 +42,9 @@ public record Owners(
     for (Owner owner : keys) {
       Require.that(owner.serial() <= version, "no owner has joined after the present version");
     }
+    Require.that(
+        guardians.stream().allMatch(it -> it.serial() <= version && !it.keys().contains(name)),
+        "an account is not its own guardian");
     limited = List.copyOf(limited);
     Require.count(limited, 0, LIMITED_MAX, "limited keys");
     Require.that(
@@ -50,7 +58,7 @@ public record Owners(
   }
 
   public Owners(PublicKey name, long version, int threshold, List<Owner> keys) {
-    this(name, version, threshold, keys, List.of());
+    this(name, version, threshold, keys, List.of(), Optional.empty());
   }
 
   /** Until its owners are replaced, a key signs for itself. */
@@ -68,12 +76,17 @@ public record Owners(
         in.nat(),
         in.natUpTo(KEYS_MAX),
         Owner.decodeAll(in),
-        in.list(LIMITED_MAX, LimitedKey::decode));
+        in.list(LIMITED_MAX, LimitedKey::decode),
+        in.bool() ? Optional.of(Guardians.decode(in)) : Optional.empty());
   }
 
   public Encoder encode(Encoder out) {
     name.encode(out);
-    return Owner.encodeAll(keys, out.nat(version).nat(threshold)).list(limited, LimitedKey::encode);
+    Owner.encodeAll(keys, out.nat(version).nat(threshold))
+        .list(limited, LimitedKey::encode)
+        .bool(guardians.isPresent());
+    guardians.ifPresent(it -> it.encode(out));
+    return out;
   }
 
   /** That of the account's main purse. */
@@ -94,7 +107,7 @@ public record Owners(
     List<LimitedKey> next = new ArrayList<>(limited);
     next.removeIf(it -> it.holder().key().equals(key));
     next.add(new LimitedKey(new Owner(key, version + 1), limits));
-    return new Owners(name, version + 1, threshold, keys, next);
+    return new Owners(name, version + 1, threshold, keys, next, guardians);
   }
 
   /** The next version, without a limited key. */
@@ -105,12 +118,44 @@ public record Owners(
         version + 1,
         threshold,
         keys,
-        limited.stream().filter(it -> !it.holder().key().equals(key)).toList());
+        limited.stream().filter(it -> !it.holder().key().equals(key)).toList(),
+        guardians);
   }
 
   /** These owners, with the limited keys that {@link #replacedBy} would have revoked. */
   public Owners keepingLimitedOf(Owners present) {
-    return new Owners(name, version, threshold, keys, present.limited);
+    return new Owners(name, version, threshold, keys, present.limited, guardians);
+  }
+
+  /** The next version, with other guardians, or with none if the list is empty. */
+  public Owners guardedBy(int needed, List<PublicKey> next, long delayMs) {
+    return new Owners(
+        name,
+        version + 1,
+        threshold,
+        keys,
+        limited,
+        next.isEmpty()
+            ? Optional.empty()
+            : Optional.of(new Guardians(version + 1, needed, delayMs, next)));
+  }
+
+  /** The next version, with all as it is. Like any change, it cancels a recovery. */
+  public Owners renewed() {
+    return new Owners(name, version + 1, threshold, keys, limited, guardians);
+  }
+
+  /**
+   * The next version as guardians may propose it. Nothing that any earlier key has signed holds.
+   */
+  public Owners recoveredBy(int needed, Collection<PublicKey> next) {
+    return new Owners(
+        name,
+        version + 1,
+        needed,
+        next.stream().sorted().map(key -> new Owner(key, version + 1)).toList(),
+        List.of(),
+        guardians);
   }
 
   /**
@@ -120,7 +165,7 @@ public record Owners(
   public Owners replacedBy(int needed, Collection<PublicKey> next) {
     List<Owner> owners =
         next.stream().sorted().map(key -> find(key).orElse(new Owner(key, version + 1))).toList();
-    return new Owners(name, version + 1, needed, owners);
+    return new Owners(name, version + 1, needed, owners, List.of(), guardians);
   }
 
   /** The keys that are new in this version. Each signs the change, so a slip locks no one out. */
@@ -133,17 +178,25 @@ public record Owners(
     return version == present.version + 1
         && keys.stream().allMatch(it -> it.serial() == version || present.keys.contains(it))
         && limited.stream()
-            .allMatch(it -> it.holder().serial() == version || present.limited.contains(it));
+            .allMatch(it -> it.holder().serial() == version || present.limited.contains(it))
+        && (guardians.stream().allMatch(it -> it.serial() == version)
+            || guardians.equals(present.guardians));
   }
 
-  /** The most that this version adds to the state. Only a first record or a new limited key can. */
+  /**
+   * The most that this version adds to the state. Only a first record, a new limited key or new
+   * guardians can.
+   */
   public long addedUnitsMax() {
-    boolean grows = limited.stream().anyMatch(it -> it.holder().serial() == version);
-    return (version == 1 ? SignerRecord.UNITS : 0) + (grows ? limitedUnits() : 0);
+    boolean grows =
+        limited.stream().anyMatch(it -> it.holder().serial() == version)
+            || guardians.filter(it -> it.serial() == version).isPresent();
+    return (version == 1 ? SignerRecord.UNITS : 0) + (grows ? extraUnits() : 0);
   }
 
-  private long limitedUnits() {
-    return limited.stream().mapToLong(LimitedKey::units).sum();
+  private long extraUnits() {
+    return limited.stream().mapToLong(LimitedKey::units).sum()
+        + (guardians.isPresent() ? Guardians.UNITS : 0);
   }
 
   /** As a first record, with nothing used. */
@@ -164,6 +217,8 @@ public record Owners(
         version,
         Bytes.wrap(Encoder.bytesOf(this::encode)),
         meters,
-        List.of(new SignerRecord.Deposit(depositor, SignerRecord.UNITS + limitedUnits())));
+        List.of(new SignerRecord.Deposit(depositor, SignerRecord.UNITS + extraUnits())),
+        Bytes.EMPTY,
+        0);
   }
 }

@@ -41,6 +41,10 @@ public record OwnersProof(
         : Optional.of(Owners.in(SignerRecord.of(record.array())));
   }
 
+  public Optional<Recovery> recovery() {
+    return record.length() == 0 ? Optional.empty() : Recovery.in(SignerRecord.of(record.array()));
+  }
+
   public boolean isIn(Hash stateRoot) {
     byte[] bytes = record.length() == 0 ? null : record.array();
     return AssetProof.shows(SignerRecord.keyOf(address), bytes, branches, leaf, stateRoot);

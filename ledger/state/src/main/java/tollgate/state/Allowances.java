@@ -129,13 +129,7 @@ final class Allowances {
   }
 
   List<Ruling> explained(List<Ruling> rulings) {
-    return byMeter.isEmpty()
-        ? rulings
-        : rulings.stream()
-            .map(
-                it ->
-                    it instanceof Ruling.Refuse(Refusal why) ? new Ruling.Refuse(explain(why)) : it)
-            .toList();
+    return byMeter.isEmpty() ? rulings : Ruling.reworded(rulings, this::explain);
   }
 
   /** The merge's refusal, by a tag that all clients read. No purse is short, so it names none. */

@@ -95,13 +95,7 @@ final class AssetDraws {
   }
 
   List<Ruling> explained(List<Ruling> rulings) {
-    return accounts.isEmpty()
-        ? rulings
-        : rulings.stream()
-            .map(
-                it ->
-                    it instanceof Ruling.Refuse(Refusal why) ? new Ruling.Refuse(explain(why)) : it)
-            .toList();
+    return accounts.isEmpty() ? rulings : Ruling.reworded(rulings, this::explain);
   }
 
   /** The merge's refusal, with the asset and the purse in place of an account's key. */

@@ -23,6 +23,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Role;
 import tollgate.protocol.Surcharge;
 import tollgate.runtime.DirectCall;
 import tollgate.runtime.KeyEffect;
@@ -84,6 +85,9 @@ record Candidate(
     Bytes kept = call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
     DirectCall ready = new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
     Optional<Owners> change = call.intent().change();
+    if (call.intent().role() == Role.GUARDIANS) {
+      return ready.with(new KeyEffect.Proposal(change.orElseThrow().toRecord(call.payer())));
+    }
     if (change.isPresent()) {
       return ready.with(
           new KeyEffect.Change(change.get().toRecord(call.payer()), change.get().addedUnitsMax()));

@@ -15,6 +15,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Parties;
+import tollgate.protocol.Recovery;
 import tollgate.protocol.Refusal;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
@@ -64,7 +65,12 @@ final class Signers {
   /** As {@link Authority#lackIn}. */
   Optional<String> lackIn(Intent intent, Parties parties) {
     return mayLackIn(intent)
-        ? Authority.lackIn(intent, parties, timeMs, it -> find(it).map(Stored::owners))
+        ? Authority.lackIn(
+            intent,
+            parties,
+            timeMs,
+            it -> find(it).map(Stored::owners),
+            it -> Recovery.in(recordOf(it)))
         : Optional.empty();
   }
 

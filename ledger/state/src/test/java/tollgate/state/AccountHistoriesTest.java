@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -308,7 +309,13 @@ class AccountHistoriesTest {
               .sorted(Comparator.comparing(Owner::key))
               .toList();
       Owners owners =
-          new Owners(publicKey(account), next.changes(), next.threshold(), keys, limited);
+          new Owners(
+              publicKey(account),
+              next.changes(),
+              next.threshold(),
+              keys,
+              limited,
+              Optional.empty());
       CheckedCut.Entry entry =
           Resigning.with(
               exchange.deploy(account, EmptyBlock.PROGRAM, it -> it),

@@ -6,6 +6,7 @@ import static tollgate.protocol.DevelopmentPurses.key;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -241,7 +242,13 @@ class LimitedKeysTest {
     KeyLimits wide = new KeyLimits(1L << 50, 1, List.of(), true, List.of(), List.of());
     assertUnauthorized(
         changing(
-            new Owners(owners.name(), 2, 1, owners.keys(), List.of(new LimitedKey(bot, wide)))));
+            new Owners(
+                owners.name(),
+                2,
+                1,
+                owners.keys(),
+                List.of(new LimitedKey(bot, wide)),
+                Optional.empty())));
   }
 
   @Test

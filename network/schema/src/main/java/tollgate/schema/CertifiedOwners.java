@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Guardians;
 import tollgate.protocol.KeyLimits;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Owner;
@@ -57,7 +59,21 @@ public record CertifiedOwners(OwnersProof proof, CertifiedCheckpoint certified) 
             "owners",
             Json.each(owners.map(Owners::keys).orElse(List.of()), CertifiedOwners::toJson),
             "limited",
-            Json.each(owners.map(Owners::limited).orElse(List.of()), this::withUse)),
+            Json.each(owners.map(Owners::limited).orElse(List.of()), this::withUse),
+            "guardians",
+            owners.flatMap(Owners::guardians).map(CertifiedOwners::toJson),
+            "recovery",
+            proof
+                .recovery()
+                .map(
+                    it ->
+                        Json.object(
+                            "fromMs",
+                            it.fromMs(),
+                            "threshold",
+                            it.next().threshold(),
+                            "owners",
+                            Json.each(it.next().keys(), CertifiedOwners::toJson)))),
         this::encode);
   }
 
@@ -110,6 +126,18 @@ public record CertifiedOwners(OwnersProof proof, CertifiedCheckpoint certified) 
         limits.payees(),
         "methods",
         Json.each(limits.methods(), it -> Json.object("service", it.service(), "name", it.name())));
+  }
+
+  public static Object toJson(Guardians guardians) {
+    return Json.object(
+        "serial",
+        guardians.serial(),
+        "threshold",
+        guardians.threshold(),
+        "delayMs",
+        guardians.delayMs(),
+        "keys",
+        Json.each(guardians.keys(), PublicKey::toText));
   }
 
   private static Object toJson(Owner owner) {

@@ -17,9 +17,16 @@ import tollgate.codec.Hash;
  * @param owners in the protocol's encoding, which the calculus does not read
  * @param meters one for each allowance of its limited keys
  * @param deposits what has been put up for its largest version. They stay for good
+ * @param proposal the next owners, if guardians have proposed some since this version
  */
 public record SignerRecord(
-    Hash address, long version, Bytes owners, List<Meter> meters, List<Deposit> deposits) {
+    Hash address,
+    long version,
+    Bytes owners,
+    List<Meter> meters,
+    List<Deposit> deposits,
+    Bytes proposal,
+    long proposedMs) {
   /** The room for the most owners, so that replacing them never needs more. */
   public static final long UNITS = 2;
 
@@ -76,7 +83,9 @@ public record SignerRecord(
                 in.nat(),
                 Bytes.wrap(in.bytes(in.remaining())),
                 in.list(in.remaining(), _ -> new Meter(in.hash(), in.nat(), in.nat(), in.nat())),
-                in.list(in.remaining(), _ -> new Deposit(in.hash(), in.nat()))));
+                in.list(in.remaining(), _ -> new Deposit(in.hash(), in.nat())),
+                Bytes.wrap(in.bytes(in.remaining())),
+                in.nat()));
   }
 
   public long units() {
@@ -89,18 +98,29 @@ public record SignerRecord(
 
   public SignerRecord withMeters(UnaryOperator<Meter> change) {
     return new SignerRecord(
-        address, version, owners, meters.stream().map(change).toList(), deposits);
+        address,
+        version,
+        owners,
+        meters.stream().map(change).toList(),
+        deposits,
+        proposal,
+        proposedMs);
+  }
+
+  public SignerRecord proposing(Bytes next, long timeMs) {
+    return new SignerRecord(address, version, owners, meters, deposits, next, timeMs);
   }
 
   /**
-   * This version in the place of the last. It keeps what was used, and pays only for its growth.
+   * This version in the place of the last. It keeps what was used, pays only for its growth, and
+   * ends a recovery.
    */
   public SignerRecord after(SignerRecord last) {
     List<Deposit> all = new ArrayList<>(last.deposits);
     if (units() > last.units()) {
       all.add(new Deposit(deposits.getFirst().depositor(), units() - last.units()));
     }
-    return new SignerRecord(address, version, owners, meters, all)
+    return new SignerRecord(address, version, owners, meters, all, Bytes.EMPTY, 0)
         .withMeters(it -> last.meter(it.id()).orElse(it));
   }
 
@@ -113,6 +133,8 @@ public record SignerRecord(
             meters,
             (it, out) -> out.hash(it.id()).nat(it.periodMs()).nat(it.period()).nat(it.used()))
         .list(deposits, (it, out) -> out.hash(it.depositor()).nat(it.units()))
+        .bytes(proposal.array())
+        .nat(proposedMs)
         .toArray();
   }
 }

@@ -11,7 +11,12 @@
  * @typedef {{purse: string, asset: string, kind: string, amount: Tokens, counterparty?: string}} Item
  * @typedef {{name: string, isFreezable: boolean, service: Name, issuer: string, supply: Tokens, held: Tokens, height: number}} Asset
  * @typedef {{accounts: {asset: string, balance: Tokens, held: Tokens, isFrozen: boolean}[], more: boolean}} Accounts
- * @typedef {{threshold: number, owners: {key: string, serial: number}[], limited?: LimitedKey[]}} Owners
+ * @typedef {object} Owners
+ * @property {number} threshold
+ * @property {{key: string, serial: number}[]} owners
+ * @property {LimitedKey[]} [limited]
+ * @property {{threshold: number, delayMs: number, keys: string[]}} [guardians]
+ * @property {{threshold: number, fromMs: number, owners: {key: string}[]}} [recovery]
  *
  * @typedef {object} LimitedKey
  * @property {string} key

@@ -157,12 +157,33 @@ export async function pursePage(address) {
 async function ownersCard(address) {
   const found = await ifCurrent(ifKnown(api.ownersOf(address)));
   if (!found?.owners.length) return undefined;
+  const { guardians, recovery } = found;
   const rows = found.owners.map(({ key, serial }) => [el("code", key), count(serial)]);
   return card(
     "Owners",
     el("p.note", `Its keys have changed. Any ${found.threshold} of these sign for it now.`),
     el("p.note", "If one of them has itself been replaced, its own owners sign in its place."),
     table(["Key", "#Since change"], rows),
+    recovery &&
+      el(
+        "p.note",
+        `A recovery is under way. Unless the owners cancel it, any ${recovery.threshold} of these take over from ${new Date(recovery.fromMs).toISOString()}.`,
+      ),
+    recovery &&
+      table(
+        ["Proposed owner"],
+        recovery.owners.map(({ key }) => [el("code", key)]),
+      ),
+    guardians &&
+      el(
+        "p.note",
+        `Any ${guardians.threshold} of these can name new owners, with a notice of ${count(Math.floor(guardians.delayMs / 3_600_000))} h.`,
+      ),
+    guardians &&
+      table(
+        ["Guardian"],
+        guardians.keys.map((key) => [el("code", key)]),
+      ),
     found.limited?.length
       ? table(["Limited key", "Until", "Left in this period", "May"], found.limited.map(limitsOf))
       : undefined,

@@ -41,6 +41,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Role;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
 import tollgate.prover.Inspection;
@@ -106,12 +107,19 @@ final class Actor {
 
   private void change(Step.KeyChange change) {
     Signatory next = stage.keyring.after(change);
+    boolean isProposal = change instanceof Step.Recover it && !it.finishes();
+    if (isProposal) {
+      chosen =
+          (chosen != null ? chosen : stage.keyring.guardians(change.party())).as(Role.GUARDIANS);
+    } else if (change instanceof Step.Recover) {
+      chosen = (chosen != null ? chosen : next).as(Role.SUCCESSORS);
+    }
     List<SigningKey> signers = List.of(stage.key(change.party()), Stage.SPONSOR);
     Intent.Builder intent =
         sandbox.intent(EmptyBlock.PROGRAM).purse(Purse.of(Stage.SPONSOR.publicKey()));
     signers.forEach(key -> intent.signer(key.publicKey()));
     sign(intent.build(), signers, Optional.of(next), EmptyBlock.PROGRAM);
-    if (receipts.stream().anyMatch(it -> it.status() == Receipt.Status.EXECUTED)) {
+    if (!isProposal && receipts.stream().anyMatch(it -> it.status() == Receipt.Status.EXECUTED)) {
       stage.keyring.onChanged(next.owners());
     }
   }
@@ -120,6 +128,10 @@ final class Actor {
       Intent drafted, List<SigningKey> parties, Optional<Signatory> next, VerifiedProgram program) {
     Intent intent = drafted;
     List<UserKey> keys = new ArrayList<>();
+    if (next.isPresent()) {
+      intent = next.get().succeeding(intent, List.of());
+      keys.addAll(next.get().allKeys());
+    }
     for (SigningKey party : parties) {
       Signatory account =
           chosen != null && chosen.name().equals(party.publicKey())
@@ -127,10 +139,6 @@ final class Actor {
               : stage.keyring.signatory(party);
       intent = account.approving(intent, List.of());
       keys.addAll(account.allKeys());
-    }
-    if (next.isPresent()) {
-      intent = next.get().succeeding(intent, List.of());
-      keys.addAll(next.get().allKeys());
     }
     List<PublicKey> listed = intent.keys();
     keys.removeIf(it -> !listed.contains(it.publicKey()));

@@ -19,6 +19,7 @@ import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Role;
 
 /** Who signs for a run's parties. Every party's key is at hand. */
 final class Keyring {
@@ -42,10 +43,10 @@ final class Keyring {
   /** By just these, whether or not they may. */
   Signatory signatory(String party, List<Phrase> by) {
     Owners present = ownersOf(nameOf(party));
-    List<PublicKey> names = by.stream().map(it -> nameOf(it.text())).distinct().toList();
+    List<PublicKey> names = namesOf(by);
     Optional<LimitedKey> limited = present.findLimited(names.getFirst());
     if (names.size() == 1 && limited.isPresent()) {
-      return withKeys(Signatory.asSeenBy(names.getFirst(), present), List.of()).asLimited();
+      return withKeys(Signatory.asSeenBy(names.getFirst(), present), List.of()).as(Role.LIMITED);
     }
     List<Owner> claimed =
         names.stream()
@@ -62,15 +63,32 @@ final class Keyring {
     Owners next =
         switch (change) {
           case Step.NewOwners it ->
-              present.replacedBy(
-                  it.needing().isEmpty()
-                      ? 1
-                      : Math.clamp(Script.number(it.needing().text()), 0, Owners.KEYS_MAX),
-                  it.owners().stream().map(owner -> nameOf(owner.text())).toList());
+              present.replacedBy(threshold(it.needing()), namesOf(it.owners()));
+          case Step.Appoint it ->
+              present.guardedBy(
+                  threshold(it.needing()),
+                  namesOf(it.guardians()),
+                  Expression.valueOf(stage, it.delayMs(), Type.NAT).data().size());
+          case Step.Recover it -> present.recoveredBy(1, namesOf(it.owners()));
           case Step.Allow it -> present.allowing(nameOf(it.key()), limitsOf(it));
           case Step.Revoke it -> present.revoking(nameOf(it.key()));
         };
     return withKeys(next, List.of());
+  }
+
+  /** Its guardians, as many as must sign. */
+  Signatory guardians(String party) {
+    return withKeys(Signatory.asSeenByGuardians(ownersOf(nameOf(party))), List.of());
+  }
+
+  private static int threshold(Phrase needing) {
+    return needing.isEmpty()
+        ? 1
+        : Math.clamp(Script.number(needing.text()), 0, Owners.KEYS_MAX + 1);
+  }
+
+  private List<PublicKey> namesOf(List<Phrase> parties) {
+    return parties.stream().map(it -> nameOf(it.text())).distinct().toList();
   }
 
   void onChanged(Owners owners) {

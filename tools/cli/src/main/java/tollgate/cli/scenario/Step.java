@@ -55,6 +55,12 @@ sealed interface Step {
   record Allow(String party, String key, List<Phrase> allowances, List<Phrase> uses)
       implements KeyChange {}
 
+  record Appoint(String party, List<Phrase> guardians, Phrase needing, Phrase delayMs)
+      implements KeyChange {}
+
+  /** Signed by the guardians, or if it {@code finishes} by the new owners. */
+  record Recover(String party, List<Phrase> owners, boolean finishes) implements KeyChange {}
+
   record Revoke(String party, String key) implements KeyChange {}
 
   static Step parse(Phrase line) {
@@ -138,6 +144,23 @@ sealed interface Step {
                                 it.get(1).text(),
                                 it.get(2).split(','),
                                 it.get(3).split(','))))
+        .or(
+            () ->
+                line.match(
+                        NAME + "\\s*:\\s*guardians\\s(.+?)(?:\\sneeding\\s(.+?))?\\safter\\s(.+)")
+                    .map(
+                        it ->
+                            new Appoint(
+                                it.get(0).text(), it.get(1).split(','), it.get(2), it.get(3))))
+        .or(
+            () ->
+                line.match(NAME + "\\s*:\\s*(propose|recover)\\s(.+)")
+                    .map(
+                        it ->
+                            new Recover(
+                                it.get(0).text(),
+                                it.get(2).split(','),
+                                it.get(1).text().equals("recover"))))
         .or(
             () ->
                 line.match(NAME + "\\s*:\\s*revoke\\s+" + NAME)

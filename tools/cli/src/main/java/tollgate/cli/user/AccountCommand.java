@@ -20,18 +20,21 @@ import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
-import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.schema.CertifiedOwners;
 
 @Command(
     name = "account",
-    description = "Replaces, limits and shows the keys that sign for an address.",
+    description = "Replaces, limits, recovers and shows the keys that sign for an address.",
     subcommands = {
       AccountCommand.Replace.class,
       LimitedKeys.Allow.class,
       LimitedKeys.Revoke.class,
+      Recoveries.Appoint.class,
+      Recoveries.Propose.class,
+      Recoveries.Finish.class,
+      Recoveries.Cancel.class,
       AccountCommand.Show.class
     })
 final class AccountCommand {
@@ -77,11 +80,9 @@ final class AccountCommand {
     @Override
     public int run(Console console) throws IOException {
       AccountFile.requireFree(save);
-      List<PublicKey> next = new ArrayList<>();
+      List<PublicKey> next = References.publicKeys(owners);
       List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
-      for (String owner : owners) {
-        next.add(References.publicKey(owner));
-      }
+
       try (Target target = signing.sending.open()) {
         Signing.Party party = signing.gatherAsOwners(from);
         Signatory account = party.keys().getFirst();
@@ -101,17 +102,11 @@ final class AccountCommand {
         } else if (!present.limited().isEmpty()) {
           console.progress("This also revokes its limited keys. To keep them, add --keep-limited");
         }
-        Signatory successor = Signatory.of(after, References.signatories(atHand));
-        if (isOnline) {
-          successor = ownership.followed(successor);
-          if (!Ownership.canSign(successor, List.of())) {
-            throw Failure.usage(
-                "those owners are themselves owned by this account, so no one could sign for it");
-          }
-        }
-        party = party.replacingOwners(successor);
-        int exitCode =
-            signing.finish(signing.draft(EmptyBlock.PROGRAM, party).build(), party, console);
+        Signatory successor =
+            isOnline
+                ? ownership.succeeding(after, atHand)
+                : Signatory.of(after, References.signatories(atHand));
+        int exitCode = signing.change(party, successor, console);
         if (exitCode == OK && !signing.sending.isDryRun) {
           AccountFile.create(save, after, atHand);
           console.progress(
@@ -164,6 +159,7 @@ final class AccountCommand {
                             "signed for",
                             "by the keys that its address comes from. No owners were replaced at this address"))));
         lines.addAll(LimitedKeys.rows(found));
+        lines.addAll(Recoveries.rows(found));
         lines.add(row("certified", "at height " + found.height() + ", and verified here"));
         if (save != null) {
           Owners owners =

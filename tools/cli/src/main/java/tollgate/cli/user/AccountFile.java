@@ -11,9 +11,12 @@ import tollgate.cli.Failure;
 import tollgate.client.Signatory;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Guardians;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Role;
 import tollgate.protocol.Seat;
+import tollgate.schema.CertifiedOwners;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.TextFile;
@@ -77,6 +80,8 @@ final class AccountFile {
             owners.version(),
             "limited",
             isLimited,
+            "guardians",
+            owners.guardians().map(CertifiedOwners::toJson),
             "threshold",
             owners.threshold(),
             "owners",
@@ -102,8 +107,18 @@ final class AccountFile {
                 json.get("changes").nat(),
                 (int) Math.min(json.get("threshold").nat(), Integer.MAX_VALUE),
                 json.get("owners")
-                    .list(
-                        it -> new Owner(it.get("publicKey").publicKey(), it.get("serial").nat()))));
+                    .list(it -> new Owner(it.get("publicKey").publicKey(), it.get("serial").nat())),
+                List.of(),
+                json.find("guardians").map(AccountFile::guardiansIn)));
+  }
+
+  /** They are kept, or a change that is written offline would drop them. */
+  private static Guardians guardiansIn(JsonValue json) {
+    return new Guardians(
+        json.get("serial").nat(),
+        (int) Math.min(json.get("threshold").nat(), Integer.MAX_VALUE),
+        json.get("delayMs").nat(),
+        json.get("keys").list(it -> PublicKey.parse(it.text())));
   }
 
   /** A key whose file is gone is not at hand, so that the other owners can go on. */
@@ -131,6 +146,6 @@ final class AccountFile {
     }
     boolean isLimited =
         JsonValue.read(file, json -> json.find("limited").map(JsonValue::bool).orElse(false));
-    return isLimited ? Signatory.of(owners, keys).asLimited() : Signatory.of(owners, keys);
+    return Signatory.of(owners, keys).as(isLimited ? Role.LIMITED : Role.OWNERS);
   }
 }

@@ -33,6 +33,7 @@ import tollgate.protocol.Invalid;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Role;
 import tollgate.protocol.Verdict;
 import tollgate.prover.Inspection;
 import tollgate.prover.flow.Lockups.Lockup;
@@ -142,7 +143,11 @@ final class DeploymentFile {
                             "keys",
                             it.keys().stream().map(Owner::key).toList(),
                             "limited",
-                            it.limited().stream().map(CertifiedOwners::toJson).toList())),
+                            it.limited().stream().map(CertifiedOwners::toJson).toList(),
+                            "guardians",
+                            it.guardians().map(CertifiedOwners::toJson),
+                            "isProposal",
+                            intent.role() == Role.GUARDIANS)),
             "ceiling",
             intent.ceiling().stream().boxed().findAny(),
             "canHold",
@@ -191,12 +196,13 @@ final class DeploymentFile {
       Owners next = intent.change().get();
       lines.add(
           row(
-              "replaces",
+              intent.role() == Role.GUARDIANS ? "proposes" : "replaces",
               "the owners of "
                   + TextForm.ADDRESS.format(next.address())
                   + ", with all its purses and services"));
       lines.addAll(AccountCommand.rows("then signed", next));
       next.limited().forEach(key -> lines.addAll(LimitedKeys.rows(key, _ -> "")));
+      next.guardians().ifPresent(it -> lines.addAll(Recoveries.rows(it)));
     }
     lines.add(DepositQuote.describe(deposit, call));
     if (intent.ceiling().isPresent()) {

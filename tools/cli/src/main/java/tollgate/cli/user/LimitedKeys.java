@@ -5,29 +5,23 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Published;
-import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.service.Signature;
-import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.KeyLimits;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Movements;
@@ -43,50 +37,14 @@ final class LimitedKeys {
 
   private LimitedKeys() {}
 
-  /**
-   * One change of one key. It starts from what the network holds, so the others stay as they are.
-   */
-  abstract static class Change implements Action {
-    @Parameters(paramLabel = "KEY", description = "A key file, dev:N or a public key.")
-    String key = "";
-
-    @Option(
-        names = "--from",
-        required = true,
-        paramLabel = "WHO",
-        description = "The account: its owners' account file, or its first key's file or dev:N.")
-    String from = "";
-
-    @Mixin Signing signing;
-
-    abstract Owners next(Owners present, PublicKey limited, Target target) throws IOException;
-
-    void onSent(Owners next, Console console) throws IOException {}
-
-    @Override
-    public int run(Console console) throws IOException {
-      try (Target target = signing.sending.open()) {
-        PublicKey limited = References.publicKey(key);
-        Signing.Party owners = signing.gatherAsOwners(from);
-        Owners known = owners.keys().getFirst().owners();
-        Owners present = new Ownership(target).of(known.name()).orElse(Owners.first(known.name()));
-        Owners next = next(present, limited, target);
-        Signing.Party party = owners.replacingOwners(new Signatory(next, List.of()));
-        int exitCode =
-            signing.finish(signing.draft(EmptyBlock.PROGRAM, party).build(), party, console);
-        if (exitCode == OK && !signing.sending.isDryRun) {
-          onSent(next, console);
-        }
-        return exitCode;
-      }
-    }
-  }
-
   @Command(
       name = "allow",
       description =
           "Lets a key sign for an account, within limits. What is not listed is not allowed.")
-  static final class Allow extends Change {
+  static final class Allow extends OwnersChange {
+    @Parameters(paramLabel = "KEY", description = "A key file, dev:N or a public key.")
+    String key = "";
+
     @Option(
         names = {"--daily", "--allowance"},
         paramLabel = "[ASSET=]N",
@@ -125,7 +83,8 @@ final class LimitedKeys {
     @Nullable Path save;
 
     @Override
-    Owners next(Owners present, PublicKey limited, Target target) throws IOException {
+    Owners next(Owners present, Target target) throws IOException {
+      PublicKey limited = References.publicKey(key);
       if (save != null) {
         AccountFile.requireFree(save);
       }
@@ -200,9 +159,13 @@ final class LimitedKeys {
   }
 
   @Command(name = "revoke", description = "Takes a limited key away from an account.")
-  static final class Revoke extends Change {
+  static final class Revoke extends OwnersChange {
+    @Parameters(paramLabel = "KEY", description = "A key file, dev:N or a public key.")
+    String key = "";
+
     @Override
-    Owners next(Owners present, PublicKey limited, Target target) {
+    Owners next(Owners present, Target target) throws IOException {
+      PublicKey limited = References.publicKey(key);
       if (present.findLimited(limited).isEmpty()) {
         throw Failure.usage(key + " is no limited key of that account");
       }
@@ -223,8 +186,7 @@ final class LimitedKeys {
 
   static List<String> rows(LimitedKey key, Function<Hash, String> left) {
     KeyLimits limits = key.limits();
-    String period =
-        Duration.ofMillis(limits.periodMs()).toString().substring(2).toLowerCase(Locale.ROOT);
+    String period = Validity.text(limits.periodMs());
     List<String> rows =
         new ArrayList<>(
             List.of(

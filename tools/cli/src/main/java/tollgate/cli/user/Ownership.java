@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tollgate.cli.Failure;
 import tollgate.client.Signatory;
 import tollgate.client.ValidatorApi;
 import tollgate.crypto.PublicKey;
@@ -41,10 +42,19 @@ final class Ownership {
     return owners;
   }
 
+  /** An account's next owners, with those of their keys that some files hold. */
+  Signatory succeeding(Owners next, List<String> atHand) throws IOException {
+    Signatory successor = followed(Signatory.of(next, References.signatories(atHand)));
+    if (!canSign(successor, List.of())) {
+      throw Failure.usage(
+          "those owners are themselves owned by this account, so no one could sign for it");
+    }
+    return successor;
+  }
+
   /** The same account, with the present owners behind each of its replaced keys. */
   Signatory followed(Signatory account) throws IOException {
-    Signatory whole = followed(account.owners(), account, List.of());
-    return account.isLimited() ? whole.asLimited() : whole;
+    return followed(account.owners(), account, List.of()).as(account.role());
   }
 
   private Signatory followed(Owners owners, Signatory root, List<PublicKey> above)
@@ -67,7 +77,7 @@ final class Ownership {
   }
 
   /** Whether enough of a {@link #followed} account's owners lead to keys, and not back to it. */
-  static boolean canSign(Signatory account, List<PublicKey> above) {
+  private static boolean canSign(Signatory account, List<PublicKey> above) {
     List<PublicKey> path = new ArrayList<>(above);
     path.add(account.name());
     long lost =

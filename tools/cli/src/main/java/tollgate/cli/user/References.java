@@ -69,6 +69,14 @@ final class References {
         : Signatory.of(key(reference));
   }
 
+  static List<PublicKey> publicKeys(List<String> references) throws IOException {
+    List<PublicKey> all = new ArrayList<>();
+    for (String reference : references) {
+      all.add(publicKey(reference));
+    }
+    return all;
+  }
+
   static List<Signatory> signatories(List<String> references) throws IOException {
     List<Signatory> all = new ArrayList<>();
     for (String reference : references) {

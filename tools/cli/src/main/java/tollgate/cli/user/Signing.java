@@ -24,8 +24,10 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Role;
 import tollgate.protocol.Window;
 
 /** Who signs a new deployment, who pays for it, when it is valid, and where it then goes. */
@@ -102,7 +104,7 @@ final class Signing {
     }
 
     boolean isLimited() {
-      return !keys.isEmpty() && keys.getFirst().isLimited();
+      return !keys.isEmpty() && keys.getFirst().role() == Role.LIMITED;
     }
 
     Hash caller() {
@@ -155,6 +157,30 @@ final class Signing {
           "not-authorized", account + " is a limited key's, and only owners change keys");
     }
     return party;
+  }
+
+  /** For a change that the keys of some role sign. {@code fuel} pays, unless --payer does. */
+  Party gatherFor(Signatory account, @Nullable String fuel) throws IOException {
+    payer = payer == null ? fuel : payer;
+    // The program is the empty block, so one who both signs and pays gives nothing unseen.
+    sponsorLimit.allowsDraws = true;
+    Party party =
+        new Party(
+            new ArrayList<>(List.of(account)),
+            new ArrayList<>(),
+            new LinkedHashMap<>(),
+            Optional.empty());
+    party.keys().addAll(References.signatories(keys));
+    if (payer != null) {
+      add(party, Draft.PAYER, payer);
+    }
+    return party;
+  }
+
+  /** Signs a change of the caller's keys, and sends or saves it. */
+  int change(Party signers, Signatory next, Console console) throws IOException {
+    Party party = signers.replacingOwners(next);
+    return finish(draft(EmptyBlock.PROGRAM, party).build(), party, console);
   }
 
   Party gather(Map<String, String> namedPurses) throws IOException {
@@ -232,11 +258,11 @@ final class Signing {
       }
       willing.add(key);
     }
-    for (Signatory account : accounts.values()) {
-      intent = account.approving(intent, willing);
-    }
     if (party.successor().isPresent()) {
       intent = party.successor().get().succeeding(intent, willing);
+    }
+    for (Signatory account : accounts.values()) {
+      intent = account.approving(intent, willing);
     }
     return Deployment.unsigned(intent).withProgram(drafted.programBytes().orElseThrow());
   }

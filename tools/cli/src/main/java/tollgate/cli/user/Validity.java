@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.cli.Failure;
@@ -22,6 +23,14 @@ final class Validity {
     } catch (DateTimeParseException | ArithmeticException e) {
       throw Failure.usage("--valid-from takes a time with its zone, such as 2027-03-01T09:00Z");
     }
+  }
+
+  /** Such as 7d or 1h30m. */
+  static String text(long lengthMs) {
+    Duration length = Duration.ofMillis(lengthMs);
+    return length.equals(Duration.ofDays(length.toDays()))
+        ? length.toDays() + "d"
+        : length.toString().substring(2).toLowerCase(Locale.ROOT);
   }
 
   static long lengthMs(String text) {

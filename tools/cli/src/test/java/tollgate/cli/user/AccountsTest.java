@@ -166,6 +166,36 @@ class AccountsTest {
   }
 
   @Test
+  void guardiansWhoAreElsewhereProposeByAFileAndOwnersKeepThemOffline() throws IOException {
+    assertThat(
+            desk.run(
+                    "account recover dev:60 --guardian dev:61 --owner dev:63 --save none.account --json")
+                .errorCode())
+        .isEqualTo("not-authorized");
+    must("account guardians --from dev:60 --guardian dev:61 --guardian dev:62 --delay 1h");
+    desk.awaitLaggards();
+    assertThat(
+            must("account recover dev:60 --guardian dev:61 --owner dev:63 --save heir.account --out heir.json")
+                .out())
+        .contains("proposes");
+    assertThat(desk.run("sign heir.json --json --key dev:62").errorCode())
+        .isEqualTo("sponsor-gives-more");
+    must("sign heir.json --key dev:62 --allow-draws");
+    must("submit heir.json");
+    desk.awaitLaggards();
+    assertThat(must("account show dev:60").out()).contains("RECOVERY");
+    assertThat(must("history dev:60").out().lines())
+        .as("the appointment and the proposal")
+        .hasSize(2);
+    must("account finish --from heir.account --out finish.json");
+    assertThat(desk.run("submit finish.json").err()).contains("its recovery can be finished from");
+    must("account owners --from dev:60 --owner dev:64 --save guarded.account");
+    desk.awaitLaggards();
+    assertThat(must("account show dev:60").out()).contains("guardians").doesNotContain("RECOVERY");
+    assertThat(AccountFile.ownersIn(folder.resolve("guarded.account")).guardians()).isPresent();
+  }
+
+  @Test
   void ownersWhoAreElsewhereSignAFile() throws IOException {
     String far = DevelopmentPurses.key(12).publicKey().toText();
     must(

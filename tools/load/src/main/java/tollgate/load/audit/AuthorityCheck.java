@@ -11,6 +11,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
 import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Guardians;
 import tollgate.protocol.Intent;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Movements;
@@ -18,6 +19,7 @@ import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Role;
 import tollgate.protocol.Seat;
 
 /**
@@ -28,6 +30,9 @@ import tollgate.protocol.Seat;
 final class AuthorityCheck implements Check {
   private record Spending(Hash account, Owner key, Hash asset, long period) {}
 
+  private record Proposal(Owners next, long timeMs) {}
+
+  private final Map<Hash, Proposal> proposals = new HashMap<>();
   private final List<IntentWitness> witnesses;
   private final Findings findings;
   private final Map<Hash, Owners> accounts = new HashMap<>();
@@ -43,6 +48,7 @@ final class AuthorityCheck implements Check {
     List<Receipt> accepted = cut.receipts().stream().filter(this::isOfInterest).toList();
     Map<Hash, Intent> intents = intentsOf(accepted, cut.height());
     List<Owners> changes = new ArrayList<>();
+    List<Owners> proposed = new ArrayList<>();
     for (Receipt receipt : accepted) {
       Intent intent = intents.get(receipt.id());
       if (intent == null) {
@@ -55,10 +61,13 @@ final class AuthorityCheck implements Check {
       }
       judge(intent, receipt);
       if (receipt.status() == Receipt.Status.EXECUTED) {
-        intent.change().ifPresent(changes::add);
+        intent.change().ifPresent(intent.role() == Role.GUARDIANS ? proposed::add : changes::add);
       }
     }
+    proposed.forEach(
+        it -> proposals.put(it.address(), new Proposal(it, accepted.getFirst().timeMs())));
     for (Owners next : changes) {
+      proposals.remove(next.address());
       findings.checked("keyChanges", 1);
       Owners last = accounts.put(next.address(), next);
       if (last != null && next.version() != last.version() + 1) {
@@ -108,9 +117,11 @@ final class AuthorityCheck implements Check {
       PublicKey name = intent.signers().get(i);
       List<Owner> approvers = intent.approversOf(i);
       boolean holds =
-          i == 0 && intent.isLimited()
-              ? staysWithinLimits(intent, receipt)
-              : areEnough(name, approvers);
+          switch (i == 0 ? intent.role() : Role.OWNERS) {
+            case OWNERS -> areEnough(name, approvers);
+            case LIMITED -> staysWithinLimits(intent, receipt);
+            case GUARDIANS, SUCCESSORS -> mayRecover(intent, receipt.timeMs());
+          };
       if (!holds || !areCurrent(name, approvers, intent.clauses().seats())) {
         findings.broke(
             Promise.AUTHORIZED,
@@ -118,6 +129,25 @@ final class AuthorityCheck implements Check {
                 .formatted(receipt.id(), receipt.height(), Purse.of(name).address()));
       }
     }
+  }
+
+  private boolean mayRecover(Intent intent, long timeMs) {
+    Owners next = intent.change().orElseThrow();
+    Owners owners = accounts.get(next.address());
+    if (owners == null || owners.guardians().isEmpty()) {
+      return owners == null;
+    }
+    Guardians guardians = owners.guardians().get();
+    if (intent.role() == Role.GUARDIANS) {
+      return intent.approversOf(0).stream()
+              .filter(it -> guardians.keys().contains(it.key()))
+              .count()
+          >= guardians.threshold();
+    }
+    Proposal proposal = proposals.get(next.address());
+    return proposal != null
+        && proposal.next().equals(next)
+        && timeMs - proposal.timeMs() >= guardians.delayMs();
   }
 
   private boolean areEnough(PublicKey name, List<Owner> approvers) {

@@ -22,6 +22,7 @@ import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Role;
 import tollgate.protocol.Surcharge;
 import tollgate.protocol.Window;
 import tollgate.state.Ledger;
@@ -65,6 +66,30 @@ class AuthorityCheckTest {
     assertThat(breaks(by(0).limitedTo(key(0), bot), 39, 20)).isTrue();
     assertThat(breaks(by(0).limitedTo(key(0), bot), 99, 1_000)).isFalse();
     assertThat(breaks(by(0).limitedTo(key(0), bot), 1, 2_501)).isTrue();
+  }
+
+  @Test
+  void andARecoveryThatWasNotDue() {
+    Owners guarded = Owners.first(key(0)).guardedBy(1, List.of(key(6)), 3_600_000);
+    Owners next = guarded.recoveredBy(1, List.of(key(7)));
+    breaks(by(0).changingTo(guarded), 0, 0);
+    assertThat(breaks(by(0).changingTo(next).approvedAs(Role.GUARDIANS, key(0), next.keys()), 0, 0))
+        .isTrue();
+    assertThat(
+            breaks(
+                by(0)
+                    .changingTo(next)
+                    .approvedAs(Role.GUARDIANS, key(0), List.of(new Owner(key(6), 0))),
+                0,
+                5))
+        .isFalse();
+    assertThat(breaks(by(0), 0, 6)).isFalse();
+    assertThat(
+            breaks(
+                by(0).changingTo(next).approvedAs(Role.SUCCESSORS, key(0), next.keys()),
+                0,
+                3_600_004))
+        .isTrue();
   }
 
   private static PublicKey key(int user) {

@@ -1,0 +1,44 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Signatory;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Owners;
+
+/**
+ * One change that an account's owners make. It starts from what the network holds, so all else
+ * stays.
+ */
+abstract class OwnersChange implements Action {
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "WHO",
+      description = "The account: its owners' account file, or its first key's file or dev:N.")
+  String from = "";
+
+  @Mixin Signing signing;
+
+  abstract Owners next(Owners present, Target target) throws IOException;
+
+  void onSent(Owners next, Console console) throws IOException {}
+
+  @Override
+  public int run(Console console) throws IOException {
+    try (Target target = signing.sending.open()) {
+      Signing.Party owners = signing.gatherAsOwners(from);
+      PublicKey name = owners.keys().getFirst().name();
+      Owners next = next(new Ownership(target).of(name).orElse(Owners.first(name)), target);
+      int exitCode = signing.change(owners, new Signatory(next, List.of()), console);
+      if (exitCode == OK && !signing.sending.isDryRun) {
+        onSent(next, console);
+      }
+      return exitCode;
+    }
+  }
+}
