@@ -34,6 +34,7 @@ class CredentialTest {
       "{\"type\":\"webauthn.get\",\"challenge\":\"%s\",\"origin\":\"https://board.example\"}"
           .formatted(Base64.getUrlEncoder().withoutPadding().encodeToString(STATEMENT));
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Case(boolean isValid, PublicKey key, byte[] envelope, String why) {
     Signed signed() {
       return new Signed(key, Bytes.wrap(STATEMENT), Bytes.wrap(envelope));

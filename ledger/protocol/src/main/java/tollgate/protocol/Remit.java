@@ -32,7 +32,8 @@ public final class Remit {
     if (direct == null
         || direct.service() != null
         || !remit.reads(direct.entry().body())
-        || remit.invoked.size() + Math.min(1, remit.payees.size()) != 1) {
+        || remit.invoked.size() + Math.min(1, remit.payees.size()) != 1
+        || direct.imports().size() != remit.invoked.size()) {
       return Optional.of(
           "it signs only an atomic block that just pays its arguments, or calls one method");
     }

@@ -209,6 +209,14 @@ final class CutStanding implements LedgerView<Candidate> {
       return acceptIf(
           direct == null && !hidesMark && allowsSends(found.type(), assumed), importer, index);
     }
+    // To wait is free, and takes the places of the account that a limited key signs for.
+    if (importer.call().intent().isLimited()) {
+      Import absent = importOf(importer, index);
+      return refuse(
+          hasEnded(wanted.pin())
+              ? new Refusal.ImportRetired(absent)
+              : new Refusal.ImportMissing(absent));
+    }
     if (books.isQueued(wanted.pin())) {
       return heedsQueue
           ? delayFor(Lack.ROOM, importer)

@@ -256,7 +256,7 @@ class AccountHistoriesTest {
 
     private void signPayment(Approval approval, @Nullable Limit limit) {
       int payee = limit != null && random.nextInt(8) > 0 ? limit.payee() : random.nextInt(ACCOUNTS);
-      long amount = 1 + random.nextInt(limit == null ? 3 : 20);
+      long amount = 1L + random.nextInt(limit == null ? 3 : 20);
       CheckedCut.Entry plain =
           exchange.deploy(
               approval.account(),

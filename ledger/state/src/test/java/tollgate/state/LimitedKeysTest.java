@@ -20,6 +20,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Budget;
 import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.KeyLimits;
 import tollgate.protocol.KeyLimits.Allowance;
@@ -199,6 +200,54 @@ class LimitedKeysTest {
                 it -> withPurses(it, List.of(owners.name()), Exchange.main(FIRM), shared)));
     exchange.lifetimeMs = DAY_MS;
     assertUnauthorized(asOwner, jointFuel, jointWallet, pay(SHOP, 5));
+  }
+
+  @Test
+  void itNeverWaitsForAnImportInItsOwnersPlaces() {
+    allow(new Allowance(Movements.TOKEN, 900));
+    Import real = new Import(till.name(), till.entry().authorized().id());
+    CheckedCut.Entry underAnotherName =
+        Resigning.with(
+            call("till.keep(draw(wallet, 5))"),
+            it -> importing(it, new Import(owners.address(), "till", real.pin())));
+    String idle =
+        "param to: Address\npurse wallet\nimport service till from \"till.rho\"\natomic { deposit(draw(wallet, 5), to) }";
+    CheckedCut.Entry pinnedToNothing =
+        Resigning.with(
+            limited(
+                story.entry(FIRM, idle, List.of(Exchange.address(Exchange.wallet(SHOP))), till)),
+            it -> importing(it, new Import(till.name(), Hash.ofText("nothing"))));
+    Published unborn = story.draft("later", TILL);
+    change(
+        owners.allowing(
+            key(11).publicKey(),
+            new KeyLimits(
+                1L << 50,
+                DAY_MS,
+                List.of(new Allowance(Movements.TOKEN, 900)),
+                false,
+                List.of(),
+                List.of(new Method(unborn.entry().authorized().id(), "keep")))));
+    CheckedCut.Entry early =
+        Resigning.with(
+            story.block(FIRM, "later.keep(draw(wallet, 5))", unborn),
+            it -> it.limitedTo(owners.name(), owners.limited().getLast().holder()));
+    exchange.cut(underAnotherName, pinnedToNothing, early);
+    assertThat(exchange.ledger.delayedCount()).isZero();
+    assertThat(exchange.fate(early)).isEqualTo("import-missing");
+  }
+
+  private static Intent importing(Intent it, Import only) {
+    return new Intent(
+        it.domain(),
+        it.window(),
+        it.nonce(),
+        it.program(),
+        it.arguments(),
+        it.signers(),
+        it.purses(),
+        List.of(only),
+        it.clauses());
   }
 
   @Test

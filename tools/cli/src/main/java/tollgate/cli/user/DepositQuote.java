@@ -110,8 +110,13 @@ final class DepositQuote {
         deposit
             .map(
                 it ->
-                    "up to %s more from the payer, so %s in all. It comes back as what is kept goes"
-                        .formatted(count(it), count(fromPayer + it)))
+                    "up to %s more from the payer, so %s in all. %s"
+                        .formatted(
+                            count(it),
+                            count(fromPayer + it),
+                            call.intent().change().isPresent()
+                                ? "What the account's record takes stays for good"
+                                : "It comes back as what is kept goes"))
             .orElse("not known. To see it, give --network, with a validator in reach"));
   }
 }
