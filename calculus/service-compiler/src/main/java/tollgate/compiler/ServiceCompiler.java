@@ -208,7 +208,7 @@ public final class ServiceCompiler {
     earlier.forEach(it -> globals.methods.checkTimersOf(it, globalsIn(it.source()).methods));
     if (last != null) {
       upgradability.requireNames(globalsIn(last.source()));
-      upgradability.requireBlanks();
+      upgradability.requireStoredRows();
       globals.refuseAmbiguousToken();
     }
     globals.methods.checkTimers();

@@ -92,15 +92,27 @@ final class Upgradability {
         });
   }
 
-  /** The rows that are stored have none of a table's new columns. */
-  void requireBlanks() {
+  /** The rows that are stored keep their types, and have none of a table's new columns. */
+  void requireStoredRows() {
     for (Service.Table was : last == null ? List.<Service.Table>of() : last.tables()) {
       Globals.Table table = globals.tables.get(was.name());
-      if (table == null || !table.row().is(Type.Kind.TUPLE)) {
+      if (table == null) {
+        continue;
+      }
+      int width = was.value().parts().size();
+      if (!table.key().erased().equals(was.key())
+          || !table.row().firstColumns(width).erased().equals(was.value())) {
+        globals.errors.report(
+            Rejected.of(
+                "unfit-upgrade",
+                globals.placeOf(was.name()),
+                "the table `%s` must keep its type, %s -> %s"
+                    .formatted(was.name(), was.key(), was.value()),
+                "A row that is a tuple may gain last columns. For any other change, add a new table."));
         continue;
       }
       table.row().parts().stream()
-          .skip(was.value().parts().size())
+          .skip(width)
           .filter(it -> it.has(Type.Kind.STACK) || it.partWithNoBlank().isPresent())
           .forEach(it -> globals.errors.report(noBlank(table, it)));
     }

@@ -3,6 +3,7 @@ package tollgate.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +122,40 @@ class GrowingServicesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"s.later(1), 6000, '(7, 30, '", "s.close(), 1000, no-contract"})
+  void aFullLedgerLosesNoTimerOrEndThatWidensARow(String call, long waitMs, String rows) {
+    Exchange full = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    ServiceStory tale = new ServiceStory(full);
+    String paying =
+        """
+        method close() { endAt(now() + 500) }
+        on end { bump(1); let last = loads.take(2) else return; deposit(last.pay, owner) }
+        private method""";
+    Published s = tale.deploy("s", NARROW.replace("private method", paying));
+    tale.call(1, "s.post(1, draw(wallet, 30)); s.post(2, draw(wallet, 5))", s);
+    tale.upgrade(s, WIDE.replace("private method", paying));
+    Published filler =
+        tale.deploy(
+            "filler",
+            "ends by 4000000 to owner { cell n: Nat; table t: Nat -> (); method add() { n += 1; t.put(n) } }");
+    tale.call(1, call, s);
+    full.cut(
+        Stream.generate(() -> tale.block(2, "filler.add()", filler))
+            .limit(512)
+            .toArray(CheckedCut.Entry[]::new));
+    assertThat(full.committedBytes()).isGreaterThan(127 << 10);
+    assertThat(outcomeOf(tale.call(3, "s.raise(1)", s))).contains("too full");
+    full.nowMs += waitMs;
+    full.cut();
+    full.cut();
+    assertThat(tale.read(s, new Query.Rows("loads", List.of(), null, 1))).contains(rows);
+    full.runOut();
+
+    assertThat(full.money(0)).isEqualTo(Exchange.MONEY + 5);
+    assertThat(full.money(1)).isEqualTo(Exchange.MONEY - 5);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
@@ -140,6 +175,23 @@ class GrowingServicesTest {
 
     assertThat(((Unproved) story.successor(s, WIDE.replace("price", "cost"))).message())
         .contains("`cost` stands in the place of `price`");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Nat | (Nat, Nat)",
+        "(Nat, Nat, Nat) | (Nat, Nat)",
+        "(Nat, Bool) | (Nat, Nat, Bool)"
+      })
+  void aTableThatChangesOtherwiseGetsItsLine(String row, String next) {
+    String table = "ends never upgradable by owner after 1000 {\n\ntable t: Nat -> %s }";
+    Published s = story.deploy("s", table.formatted(row));
+    Unproved why = (Unproved) story.successor(s, table.formatted(next));
+
+    assertThat(why.line()).isEqualTo(4);
+    assertThat(why.advice()).contains("new table");
   }
 
   @Test
