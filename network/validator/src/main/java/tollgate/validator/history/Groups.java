@@ -88,16 +88,16 @@ final class Groups {
   private final List<Hash> tops;
   private final ReceiptTree above;
 
-  private Groups(ByteBuffer start, ByteBuffer entries, Hash previousRoot) {
+  private Groups(ByteBuffer start, byte[] entries, Hash previousRoot) {
     isPacked = start.get(Character.BYTES) != 0;
     receipts = start.getInt(Character.BYTES + 1);
     starts = new int[countFor(receipts) + 1];
-    starts[0] = START_BYTES + entries.remaining();
+    starts[0] = START_BYTES + entries.length;
     tops = new ArrayList<>(count());
     for (int i = 0; i < count(); i++) {
-      starts[i + 1] = entries.getInt(i * ENTRY_BYTES);
+      starts[i + 1] = ByteBuffer.wrap(entries).getInt(i * ENTRY_BYTES);
       require(starts[i + 1] > starts[i]);
-      tops.add(Hash.read(entries.array(), i * ENTRY_BYTES + Integer.BYTES));
+      tops.add(Hash.read(entries, i * ENTRY_BYTES + Integer.BYTES));
     }
     above = ReceiptTree.above(previousRoot, tops);
   }
@@ -156,9 +156,7 @@ final class Groups {
     int receipts = ByteBuffer.wrap(start).getInt(Character.BYTES + 1);
     require(receipts > SIZE && receipts <= SIZE * COUNT_MAX);
     byte[] entries = frame.read(START_BYTES, ENTRY_BYTES * countFor(receipts));
-    Groups groups =
-        new Groups(
-            ByteBuffer.wrap(start), ByteBuffer.wrap(entries), head.previous().receiptsRoot());
+    Groups groups = new Groups(ByteBuffer.wrap(start), entries, head.previous().receiptsRoot());
     require(groups.above.root().equals(head.checkpoint().receiptsRoot()));
     return Optional.of(groups);
   }
