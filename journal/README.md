@@ -87,6 +87,7 @@
 - [Keeping each cut for as long as its receipts](keeping-cuts.md)
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
+- [A forecast that resembles real machines, and what it chose](forecast-on-real-machines.md)
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)
 - [Reserving an answer before making it](reserving-answers.md)

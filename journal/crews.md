@@ -59,4 +59,4 @@ A block every 50 ms, and not 100, gave 613/863 against 628/866, for 40% more blo
 
 **Bandwidth.** With 310 bytes a deployment, a validator receives and sends about 45 Mbit/s at 10,000 a second, and up to twice that among liars. Its own users' deployments leave in 22 copies, or 8 in large blocks, where they left in one. So a door that takes a twentieth of that load sends 27 Mbit/s more, and one that took it all would send 200.
 
-**Still to try.** The leader could hand a block that many ask for to a fresh crew, in place of its replies. Small blocks still go with their cuts, through two relays in each region.
+**Still to try.** Blocks that many ask for [now travel apart from cuts](forecast-on-real-machines.md). Small blocks still go with their cuts, through two relays in each region.

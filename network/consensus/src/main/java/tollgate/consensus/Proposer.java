@@ -129,7 +129,9 @@ final class Proposer {
     if (place >= 0 && forwardedViews.add(view)) {
       forwardedViews.headSet(order.chain().tip().cut().view()).clear();
       List<Block> held = verifiedBlocks(proposal);
-      Proposal own = proposal.carrying(List.of(), held, false);
+      // After a skip, a leader of release 0.7.0 sends all of a cut's blocks.
+      List<Block> lacking = held.stream().filter(order.blocks()::isUnshared).toList();
+      Proposal own = proposal.carrying(List.of(), lacking, false);
       context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand) {
