@@ -53,6 +53,6 @@ On 40,000 payments to one purse, from one validator:
 
 **The aim of twice `feed`'s time is missed.** In TypeScript 4 s are pairings, one for each cut, where `feed` needs one for many cuts. The next step is to read a busy subject from proved cuts, and build each receipt's proof in the client.
 
-## Not done
+## Statements
 
-A statement still reads every receipt from today back to its period's start, since it works back from today's certified balance. To follow only its period, it needs a certified balance at the period's end.
+A statement works back from today's certified balance, so one for last March read every receipt since. No node can prove an old balance. But a bookkeeper saves one at each closing, so with one on each side of the period it now reads only what lies between them. Without those it still reads from today, and was not timed.

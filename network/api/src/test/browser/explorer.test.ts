@@ -13,6 +13,7 @@ import {
   type News,
   formatAddress,
   formatPublicKey,
+  payment,
   Purse,
   replaceOwners,
   SigningKey,
@@ -830,6 +831,21 @@ visit("a service's id shows its whole terms and its upgrades, to its end", async
   await until("it has ended", async () => (await terms()).status === 404);
   await search(page, id);
   await cardOf(page, "Replaced source").getByText("version 1").waitFor();
+});
+
+visit("a payment shows its signer, its arguments and its reference, as text", async (page) => {
+  const payer = SigningKey.development(77);
+  const order = { signers: [payer], to: Purse.of(SigningKey.development(78)), amount: 5n } as const;
+  const { id } = await net.submit(payment(net.network, { ...order, reference: MARKUP }));
+  await page.goto(origin);
+  await search(page, id);
+  await cardOf(page, "References").getByText(MARKUP).waitFor();
+  await cardOf(page, "References").getByText("its payer").waitFor();
+  await cardOf(page, "Signed").getByText(MARKUP).waitFor();
+  await cardOf(page, "Signed")
+    .getByText(formatAddress(Purse.of(payer).address))
+    .first()
+    .waitFor();
 });
 
 // This stops validators, so it comes last.

@@ -43,7 +43,6 @@ public final class Statement implements Closeable {
 
   private final Client client;
   private final Hash purse;
-  private final Postings postings;
   private final long fromMs;
   private final long toMs;
   private final Map<Hash, List<Anchor>> anchors = new TreeMap<>();
@@ -54,6 +53,7 @@ public final class Statement implements Closeable {
   /** The assets whose items lead from nothing, at the genesis, to a certified balance. */
   private final Set<Hash> fromNothing = new TreeSet<>();
 
+  private Postings postings;
   private long lowest;
   private long items;
 
@@ -77,12 +77,7 @@ public final class Statement implements Closeable {
     CertifiedBalance tokens = client.balance(purse, Math.max(minHeight, saved.getMax())).join();
     Checkpoint now = tokens.certified().checkpoint();
     add(List.of(Anchor.of(tokens)));
-    lowest =
-        postings.readBack(
-            now.height(), it -> it.timeMs() >= fromMs || it.height() > saved.getMin());
-    if (saved.getMin() < lowest - 1) {
-      throw pruned("a saved balance is of height " + saved.getMin());
-    }
+    readBack(now.height(), saved.getMin());
     Set<Hash> moved = new TreeSet<>(postings.assets());
     earlier.forEach(it -> moved.add(it.asset()));
     long top = now.rules() < AssetBalances.FIRST_RULES ? 0 : anchorAssets(moved, now.height());
@@ -96,6 +91,32 @@ public final class Statement implements Closeable {
       reconcileWithGenesis();
     }
     return now;
+  }
+
+  /**
+   * The same for a period that has saved balances on both sides. It reads only what lies between
+   * those, unless an asset has moved that none of them shows.
+   *
+   * @param closing that of the last saved balance of tokens
+   */
+  public Checkpoint gatherBetween(List<Anchor> saved, Checkpoint closing) throws IOException {
+    LongSummaryStatistics heights = saved.stream().mapToLong(Anchor::height).summaryStatistics();
+    readBack(heights.getMax(), heights.getMin());
+    if (!saved.stream().map(Anchor::asset).toList().containsAll(postings.assets())) {
+      postings.close();
+      postings = new Postings(client, purse);
+      return gather(saved, 0);
+    }
+    add(saved);
+    reconcile(closing.height());
+    return closing;
+  }
+
+  private void readBack(long top, long savedHeight) throws IOException {
+    lowest = postings.readBack(top, it -> it.timeMs() >= fromMs || it.height() > savedHeight);
+    if (savedHeight < lowest - 1) {
+      throw pruned("a saved balance is of height " + savedHeight);
+    }
   }
 
   public Set<Hash> assets() {

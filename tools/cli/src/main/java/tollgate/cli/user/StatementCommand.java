@@ -13,6 +13,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ final class StatementCommand implements Action {
       names = "--against",
       paramLabel = "FILE",
       description =
-          "What `balance --json` printed earlier. The movements since must lead to today's balances.")
+          "What `balance --json` printed earlier. The movements since must lead to today's balances, or to a second file's from after the period.")
   List<Path> saved = List.of();
 
   @Option(
@@ -94,7 +95,17 @@ final class StatementCommand implements Action {
     }
     try (var _ = target;
         Statement statement = new Statement(target.session().client(), address, fromMs, toMs)) {
-      Checkpoint now = statement.gather(anchors(address), minHeight);
+      List<Checkpoint> closings = new ArrayList<>();
+      List<Anchor> anchors = anchors(address, closings);
+      closings.sort(Comparator.comparingLong(Checkpoint::height));
+      boolean isEnclosed =
+          !closings.isEmpty()
+              && closings.getFirst().timeMs() < fromMs
+              && closings.getLast().timeMs() >= toMs;
+      Checkpoint now =
+          isEnclosed
+              ? statement.gatherBetween(anchors, closings.getLast())
+              : statement.gather(anchors, minHeight);
       if (before != null && toMs > now.timeMs()) {
         console.progress(
             "The period is not over, so the statement ends at "
@@ -152,7 +163,8 @@ final class StatementCommand implements Action {
     }
   }
 
-  private List<Anchor> anchors(Hash address) throws IOException {
+  /** Adds each file's checkpoint to {@code closings}. */
+  private List<Anchor> anchors(Hash address, List<Checkpoint> closings) throws IOException {
     List<Anchor> all = new ArrayList<>();
     for (Path file : saved) {
       Committee committee = target.network().newCommittee();
@@ -166,6 +178,7 @@ final class StatementCommand implements Action {
                   json.find("assets")
                       .map(it -> Decoder.whole(it.get("proof").base64(), AssetBalances::decode)));
       all.add(Anchor.of(tokens));
+      closings.add(tokens.certified().checkpoint());
       assets.map(Anchor::of).ifPresent(all::addAll);
       if (!tokens.isValid(committee)
           || !assets.stream().allMatch(it -> it.areIncluded() && it.certified().isValid(committee))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -234,6 +235,34 @@ class TrailTest {
     assertThat(desk.run("statement dev:5" + recent).out()).contains("payer: =1+1");
     assertThat(desk.run("transfer 5 --to dev:6 --reference " + "é".repeat(71)).exitCode())
         .isEqualTo(2);
+  }
+
+  @Test
+  void aStatementBetweenTwoSavedBalancesEndsAtTheSecond() throws IOException {
+    String pay = "transfer %d --from dev:11 --to dev:12";
+    JsonValue opening = balanceAfter(run(pay.formatted(1)), "opening.json");
+    long fromMs = opening.get("timeMs").nat() + 1;
+    long toMs = run(pay.formatted(20)).get("timeMs").nat() + 1;
+    JsonValue closing = balanceAfter(run(pay.formatted(300)), "closing.json");
+    run(pay.formatted(4000));
+
+    JsonValue account =
+        run("statement dev:12 --against closing.json --against opening.json --out between.csv --from %s --before %s"
+                .formatted(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(toMs)))
+            .get("accounts")
+            .list(it -> it)
+            .getFirst();
+    assertThat(account.get("opening").nat()).isEqualTo(opening.get("balance").nat());
+    assertThat(account.get("closing").nat()).isEqualTo(opening.get("balance").nat() + 20);
+    assertThat(account.get("reconciles").bool()).isTrue();
+    assertThat(account.get("certifiedAtHeights").list(JsonValue::nat))
+        .containsExactlyInAnyOrder(opening.get("height").nat(), closing.get("height").nat());
+  }
+
+  private static JsonValue balanceAfter(JsonValue receipt, String file) throws IOException {
+    JsonValue balance = run("balance dev:12 --min-height " + receipt.get("height").nat());
+    Files.writeString(folder.resolve(file), Json.toText(balance));
+    return balance;
   }
 
   private static List<String> referencesIn(String csv) throws IOException {
