@@ -104,6 +104,7 @@
 - [Starting validators](starting-validators.md)
 - [The flat path, first part: work that was done twice](flat-path.md)
 - [Tables for repeat signers](key-tables.md)
+- [What a deployment costs outside the ledger](outside-the-ledger.md)
 - [Sizing a validator by what it is given](sizing.md)
 
 ## Clients

@@ -14,6 +14,8 @@
 
 Taking retries as new gave 4,370 to 3,433 of the second row by itself.
 
+**On real validators,** unaudited, on a machine whose other load changed by the minute. Four shared two cores and were offered 6,000, and then twice 7,500, a second. The mean time from door to receipt after 20 s of that was 1,598, 1,880 and 1,940 ms before, and 1,597, 1,586 and 1,530 after. They carried 5,492, 3,640 and 3,005 a second before, and 4,337, 5,731 and 3,632 after, which shows only the noise. The builds differed in other things too.
+
 **Why two signals.** A quick validator among slow ones is idle in an overload, so its own share of time would overrate the network. Waits alone come a whole path late, and a network at nine-tenths of its limit would take seconds of queue before they did.
 
 **What failed.**
