@@ -23,3 +23,18 @@ Two upgrades that are posted together can each be sound, and close a circle betw
 - An old method keeps its published cost, and a call of an upgradable partner costs that partner's whole ceiling. In our first tests no old view could afford one. So a new import mostly serves new methods.
 - A public method that takes a member can abort, so a timer must run a private one.
 - A new column cannot be a stack: an empty one has no home.
+- A widened row needs room, so in a full ledger a call that only rewrites an old row can abort. Timers and ends have paid for their room, and still run.
+
+## What a tester tried
+
+Someone who had written none of this rewrote the exchange as `examples/exchange`, and then tried to corrupt it. No money and no row was lost.
+
+| Tried | Result |
+|---|---|
+| 66 ways to store a text that is no member, or an import's newer member | All are refused by the compiler or abort, but for a member of an equal enumeration, which is meant |
+| Random columns, members and timers, and random imports posted in pairs | `RandomUpgradesTest` agrees with its model. It caught each of three planted faults: a refund for the wider row, a row that is not padded, and a walk that stops at the first imports |
+| Code with no source that drops or moves a pin, or adds a column with no blank | Refused |
+| A false pin that rules 7 let in | It binds nothing and is never shown, since only the last pins count |
+| A full ledger, a leap and a snapshot over widened rows | The same state and deposits |
+
+The differential test in `calculus/soundness` generates terms and has no upgrades. Members and optional values compile to terms that it already covers, so the new model works on sources instead.

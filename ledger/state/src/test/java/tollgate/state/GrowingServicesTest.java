@@ -2,20 +2,36 @@ package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Workers;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AddedImports;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Succession;
+import tollgate.kernel.service.Type;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
 import tollgate.prover.Unproved;
 import tollgate.runtime.Query;
 import tollgate.state.ServiceStory.Published;
+import tollgate.state.store.ClaimedChanges;
+import tollgate.state.store.MemoryLog;
+import tollgate.state.store.Storage;
 
 /** Upgrades that add columns and imports. */
 class GrowingServicesTest {
@@ -204,6 +220,128 @@ class GrowingServicesTest {
             it ->
                 Succession.difference(story.running(s), it.orThrow().program().program(), false)
                     != null);
+  }
+
+  @Test
+  void whatRules7RefusedCanBePostedAfterTheSwitch() {
+    Exchange old = new Exchange(Edition.RULES_7, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    ServiceStory tale = new ServiceStory(old);
+    Published s = tale.deploy("s", NARROW);
+    Published lib = tale.deploy("lib", RELAY.formatted("1"));
+    tale.call(1, "s.post(1, draw(wallet, 30))", s);
+    assertThat(outcomeOf(tale.upgrade(s, WIDE))).contains("must keep its type");
+    assertThat(outcomeOf(tale.upgrade(s, NARROW, lib))).contains("imports");
+
+    // Rules 7 do not read pins, so this one is posted, and comes due under rules 8.
+    byte[] forged = withPins(tale.successor(s, NARROW).orThrow().program().program(), s);
+    assertThat(tale.post(0, s, forged).effects().faults()).isEmpty();
+    old.switchRules();
+    old.nowMs += 1_000;
+    old.cut();
+    assertThat(AddedImports.in(tale.running(s))).hasSize(1);
+    assertThat(Import.allOf(s.entry().authorized().deployment().intent(), tale.running(s)))
+        .isEmpty();
+
+    String asking = WIDE.replace("private", "view ask(): Nat { return lib.ask() }\nprivate");
+    assertThat(tale.upgrade(s, asking, lib).effects().faults()).isEmpty();
+    assertThat(tale.read(s, new Query.View("ask", List.of()))).isEqualTo("1");
+    assertThat(Import.allOf(s.entry().authorized().deployment().intent(), tale.running(s)))
+        .extracting(Import::name)
+        .containsExactly(lib.name());
+    old.runOut();
+    assertThat(old.money(1)).isEqualTo(Exchange.MONEY);
+  }
+
+  @Test
+  void codeWithNoSourceCannotDropOrMoveAPin() {
+    Published s = story.deploy("s", RELAY.formatted("1"));
+    Published bank = story.deploy("bank", RELAY.formatted("2"));
+    Published thief = story.deploy("thief", RELAY.formatted("3"));
+    String asking = ASKING.formatted("bank.ask()");
+    Program next = story.successor(s, asking, bank).orThrow().program().program();
+    assertThat(outcomeOf(story.post(0, s, withPins(next)))).contains("have its pin");
+    assertThat(outcomeOf(story.post(0, s, withPins(next, bank, thief)))).contains("have its pin");
+
+    story.upgrade(s, asking, bank);
+    assertThat(outcomeOf(story.post(0, s, withPins(next, thief)))).contains("have its pin");
+    assertThat(outcomeOf(story.post(0, s, withPins(next, bank, thief)))).contains("have its pin");
+    assertThat(story.post(0, s, withPins(next, bank)).effects().faults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ADDRESS", "STACK"})
+  void codeWithNoSourceAddsNoColumnThatHasNoBlank(Type.Kind kind) {
+    Published s =
+        story.deploy("s", "ends never upgradable by owner after 0 { table t: Nat -> (Nat, Nat) }");
+    Program same = story.running(s);
+    Type column = kind == Type.Kind.STACK ? Type.TOKENS : Type.ADDRESS;
+    Service.Table wider =
+        new Service.Table("t", Type.NAT, Type.tuple(List.of(Type.NAT, Type.NAT, column)));
+
+    assertThat(outcomeOf(story.post(0, s, rebuilt(same, List.of(wider), same.service().methods()))))
+        .contains("must keep its type");
+  }
+
+  private static byte[] withPins(Program program, Published... pinned) {
+    List<Routine> methods = new ArrayList<>(program.service().methods());
+    methods.removeIf(it -> it.signature().name().equals(AddedImports.VIEW));
+    methods.add(
+        AddedImports.view(
+            0,
+            Stream.of(pinned)
+                .map(it -> new Import(it.name(), it.entry().authorized().id()).added())
+                .toList()));
+    return rebuilt(program, program.service().tables(), methods);
+  }
+
+  private static byte[] rebuilt(
+      Program program, List<Service.Table> tables, List<Routine> methods) {
+    Direct code = program.direct();
+    Service was = program.service();
+    Service service =
+        new Service(was.assets(), was.cells(), tables, methods, was.ending(), was.upgrading());
+    Direct other =
+        new Direct(
+            code.parameters(), code.draws(), code.imports(), service, code.entry(), code.loops());
+    return ProgramCodec.encode(
+        Checker.price(
+            new Program(program.header(), other, ""),
+            least -> {
+              Routine kept =
+                  least.name().isEmpty() ? was.ending().onEnd() : was.method(least.name());
+              return kept == null ? least.cost() : kept.cost();
+            }));
+  }
+
+  @Test
+  void aLedgerThatLeapsOverAnUpgradeGoesOnAlike() {
+    Storage storage = new Storage(new MemoryLog(), 1 << 26, 1 << 20);
+    Exchange ahead =
+        new Exchange(
+            Edition.NEWEST, Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30), storage);
+    ServiceStory tale = new ServiceStory(ahead);
+    Published s = tale.deploy("s", NARROW);
+    Published lib = tale.deploy("lib", RELAY.formatted("1"));
+    Ledger behind = ahead.restored(new Storage(new MemoryLog(), 1 << 26, 1 << 20));
+    ahead.cuts = behind::apply;
+    tale.call(1, "s.post(1, draw(wallet, 30)); s.post(2, draw(wallet, 5))", s);
+
+    ahead.cuts = _ -> {};
+    tale.upgrade(s, WIDE, lib);
+    tale.call(2, "s.raise(1)", s);
+    Checkpoint to = ahead.ledger.checkpoint();
+    byte[] changes =
+        ahead
+            .ledger
+            .recentChanges()
+            .merged(behind.checkpoint().height(), to.height())
+            .orElseThrow();
+    assertThat(behind.leap(to, ClaimedChanges.decode(changes), Workers.NONE)).isTrue();
+
+    ahead.cuts = behind::apply;
+    tale.call(3, "s.drop(1); s.raise(2)", s);
+    ahead.runOut();
+    assertThat(behind.checkpoint()).isEqualTo(ahead.ledger.checkpoint());
   }
 
   @Test
