@@ -48,6 +48,8 @@ The last two rows also send a large block straight to the leader, since its crew
 | 99 pass nothing on | 626/1,448 | 50 |
 | 99 write only to crews and the leader | 787/1,353, where it was 927/1,414 | 55, where it was 96 |
 
+**Afterwards, on 300 real validators** with 2% stolen, beside other changes: 615/850 to 1,030 with no fault, and certifying took 138 to 149 ms. The loop still took 31%. With 99 killed, ordering took 810 to 960 ms, where the model has 709, and 6,900 to 8,600 a second were carried. The limit was one host with 41% stolen and 4% idle.
+
 ## What failed
 
 | Tried, on 96 | Result |
@@ -55,6 +57,7 @@ The last two rows also send a large block straight to the leader, since its crew
 | No writing to the likely next leader | The same on 128. But on 60, whose crews are of three, the longest wait rose from under 1,300 to 1,746 and 3,769. It stays |
 | No duties for each group's slowest eighth | 608/836 against 614/851. With every vote needed, 1,296/1,533 against 1,100/1,376 |
 | Cuts twice as large while a quorum queues | 1,675/2,047 against 1,711/2,005, with every vote needed |
+| Those two, when the slowest needed one cannot run the load | Receipts a second, in two seeds: 8,531 and 8,080 with neither, 8,550 and 7,992 with larger cuts, 8,527 and 7,526 with no duties, 8,838 and 8,199 with both. Too little for crews that would hold more liars |
 | A pace that slows later: at 70% busy, and half as much for lag | 537/756 against 568/798, and 699/962 against 750/1,004 on slower cores. But with every vote needed, 1,962/2,276 against 1,711/2,005. Real hosts were nearer the last |
 | Bundles that keep their pace when cuts slow | Between 52 ms worse and 238 better, for up to a tenth more frames |
 | Blocks of at most 10 KiB, each to another crew | 635/996 against 645/1,041, with ordinary packets |

@@ -71,6 +71,7 @@ final class Cluster {
   long extraDelayMicros;
   IntToLongFunction distanceMicros = _ -> 0;
   long bytesSent;
+  long served;
 
   /** How long after a cut is final its checkpoint is signed, as when cuts queue to be run. */
   long signingDelayMicros;
@@ -507,6 +508,7 @@ final class Cluster {
       for (Long payload : List.copyOf(waiting.keySet())) {
         if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
           long sentMicros = waiting.remove(payload);
+          served++;
           if (sentMicros >= measuredFromMicros) {
             waits.add(new Wait(index, sentMicros, core.nowMicros() - sentMicros));
           }

@@ -86,6 +86,7 @@ final class Forecast {
     cluster.measureFromNow();
     List<Map<String, Long>> before = countersOf(cluster.live());
     long bytes = cluster.bytesSent;
+    long served = cluster.served;
     long frames = cluster.links.framesSent();
     long height = cluster.height();
     long startMicros = cluster.world.nowMicros();
@@ -94,16 +95,18 @@ final class Forecast {
     long framesEach = (cluster.links.framesSent() - frames) / live.size() / seconds;
     long cuts = (cluster.height() - height) / seconds;
     long[] busy = live.stream().mapToLong(each -> each.core.busyMicros).sorted().toArray();
+    long receipts = (cluster.served - served) / seconds;
     String stages = stagesBetween(before, countersOf(live));
     long mbitEach = (cluster.bytesSent - bytes) * Byte.SIZE / live.size() / seconds / 1_000_000;
     cluster.assertAllServed();
     System.out.printf(
         Locale.ROOT,
-        "p50 %d ms, p99 %d, by second %s, longest %d; a second: %d cuts, %d frames and %d Mbit each; loop used: median %d%%, most %d%%%n",
+        "p50 %d ms, p99 %d, by second %s, longest %d; a second: %d receipts, %d cuts, %d frames and %d Mbit each; loop used: median %d%%, most %d%%%n",
         cluster.waitMs(0.5),
         cluster.waitMs(0.99),
         cluster.p99MsBySecond(),
         cluster.waitMs(1),
+        receipts,
         cuts,
         framesEach,
         mbitEach,
