@@ -14,6 +14,6 @@
 
 **What it meets.** The label and the charter are proved at the same height, so the page is of the deployment and the code that it names. A service past its end has no proof, since its rows are being cleared. A row from before an upgrade is padded after it is verified.
 
-**Old validators.** A client that fell back whenever the route was missing would let a liar skip the proof. It falls back only while a certified checkpoint shows rules before 8, and then needs several validators to agree, as before.
+**Old validators.** A client that fell back whenever the route was missing would let a liar skip the proof. It falls back only while a certified checkpoint shows rules before 8, and then needs several validators to agree, as before. The first version waited for `no-such-path`, which only the stand-ins gave: a real node of 0.7.0 takes the path for that of a longer label, and answers 405.
 
 **Cost.** The stored formats now have three readers: the runtime, Java's walk and TypeScript's. `RowProofTest` compares the first two on random tables, and `vectors/rows.txt` the last two. Proofs are made between cuts, on the thread that executes, within the share that all reads have. A page ends at 256 records to bound that pause.

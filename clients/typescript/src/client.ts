@@ -567,7 +567,8 @@ export class Client {
       return { height, deployment, value, more, proofs: [proof] };
     }).catch(async (thrown: unknown) => {
       // Only a checkpoint shows that validators may be old, so no liar can do without a proof.
-      const isOld = thrown instanceof ApiError && thrown.code === "no-such-path";
+      // Release 0.7.0 takes the path for that of a longer label.
+      const isOld = thrown instanceof ApiError && thrown.code === "wrong-method";
       if (!isOld || rulesOf(await this.#present.confirm()) >= RULES_OF_ALL) throw thrown;
       return this.#query(service, question, when);
     });

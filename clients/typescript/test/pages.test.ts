@@ -91,7 +91,7 @@ test("no liar can pass off another range, or do without a proof", async (t) => {
   const absence = await proofOf({ under: [5000n] });
   const { value, more, under } = verifyRows(absence, new Committee(net.network));
   assert.deepEqual([value, more, under], [[], false, [5000n]]);
-  for (const lie of [sending(absence), saying(404, "no-such-path")]) {
+  for (const lie of [sending(absence), saying(405, "wrong-method")]) {
     const liar = onlyAt(/rows$/, lie);
     const { client } = await clientOf(net.network, t, [liar, liar, liar, liar]);
     await assert.rejects(client.rows(book, "rows", { under: [7n] }));

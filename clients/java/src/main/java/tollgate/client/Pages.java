@@ -20,6 +20,9 @@ import tollgate.schema.ServiceQuery;
 
 /** Reads of contracts and services. Those from {@link Client#hold} all come from one height. */
 public final class Pages {
+  /** Release 0.7.0 takes the path of proved rows for that of a longer label. */
+  private static final ErrorCode NO_ROUTE = ErrorCode.WRONG_METHOD;
+
   private final Client client;
   private final Heights heights;
 
@@ -46,7 +49,7 @@ public final class Pages {
         .proved(0, validator -> validator.rows(service, query, heights))
         .exceptionallyCompose(
             thrown ->
-                ApiException.problemOf(thrown).code() == ErrorCode.NO_SUCH_PATH
+                ApiException.problemOf(thrown).code() == NO_ROUTE
                     ? fromOldValidators(service, query, thrown)
                     : CompletableFuture.failedFuture(thrown));
   }

@@ -130,7 +130,7 @@ class PagesTest {
     for (StandIns.Reply lie :
         List.of(
             new StandIns.Reply(200, shorter),
-            StandIns.Reply.of(new Problem(ErrorCode.NO_SUCH_PATH, "release 0.7.0")))) {
+            StandIns.Reply.of(new Problem(ErrorCode.WRONG_METHOD, "release 0.7.0")))) {
       StandIns.Answers answers = (_, path) -> Optional.of(lie).filter(_ -> path.endsWith("/rows"));
       try (StandIns standIns = new StandIns(network, answers);
           Client client = Client.open(standIns.network)) {
