@@ -28,6 +28,10 @@ Each is one run, so only the figures within a row compare. The trims were measur
 
 **It saves no CPU.** Two cores are full at about 15,000 a second, of which this thread is a third, so it helps only where a core is spare.
 
+**On real validators** of two cores, both runs overloaded. With services at 15,000 a second, a quarter of the worker's time was in such rows. With plain contracts at 11,000 it was 6%, on two validators that had to agree on every cut. The second audit was clean, and the first was once [its own fault](bugs/audit-takes-queued-for-run.md) was fixed. Neither has a run without rows beside it, so the gain in a network's rate is not measured. Nor is the cost: a question can now wait behind five cuts in place of two.
+
+**Tests.** `GlanceTest` fails without the page's lock, and `SealingTest` without the last cut's balances. `CutsInARowTest` takes rows through a crash and a handover.
+
 **Options that were not built.**
 
 | Option | Why not |
@@ -35,7 +39,7 @@ Each is one run, so only the figures within a row compare. The trims were measur
 | Read from a view while the writer copies what it changes | It copies a page and a path for each key, in every cut |
 | One lock for the tree | Calls read every few microseconds, and each would wait for a batch |
 | A worker of its own for seals | The last cut of each job would overlap too. But answers could overtake results, and a dropped ledger could still append to the log while the next one opens |
-| The door's questions on another thread | They also need the judged ids and the queues. They took 3 µs for each of a validator's own submissions, which in a large committee are few. A third of that was hashing that no one needed, and is gone |
+| The door's questions on another thread | They also need the judged ids and the queues. They took 3 µs for each of a validator's own submissions, which in a large committee are few. A third of that was hashing that no one needed, and is gone. But a submission still waits for the cut that is running |
 | Answers from the receipt's first bytes | The tree and the history already share them. Encoding again costs 1.7 µs, for a validator's own submissions only |
 
 **What is left** is flat. Calls and timers take 10 µs of the run's 24, the intake 5, the merge 2, and no method over 3% of the whole.
