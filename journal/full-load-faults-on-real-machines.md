@@ -97,3 +97,7 @@ Run 3:
         180    8405    9732    1275     inf     259    9/14 127/191   34/47    3/48
         190    8993     129    1115   26575     256    9/19 124/192   33/50    3/49
         200    9620       0    1150   16770     252   10/19 128/191   34/51    3/47
+
+## The second round of runs
+
+Leaps now come from near servers, on a thread of their own. Cuts are sealed behind the next, and doubted blocks travel apart from cuts. The questions are the same three, and one more: does the rate with 201 left follow the slowest survivor's CPU?
