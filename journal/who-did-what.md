@@ -12,6 +12,8 @@
 
 **The history.** Topics come from a receipt's bytes, so a signer must be named in them. Under rules 8 each signer and purse that a first receipt does not name gets a credit of 0. That costs 33 bytes each, and nothing for those who pay for themselves. A receipt that only says "queued" names no one, since the one that follows does.
 
+**Measured** once on an archive, with cuts of 670: 200 neighbouring ids took 44 ms, and 200 from all of its 112 cuts took 253.
+
 **The method.** A block can name its parameters as a method does, and pass it other values. So a `call` is reported only if the program is, byte for byte, the block that the clients build for that method.
 
 ## References

@@ -280,7 +280,7 @@ test("a board that could reach no one says so, and then shows the present", asyn
 
 test("a board whose refresh has failed tries again", async (t) => {
   const page = await shipperWith(t, 55);
-  await page.route("**/v1/**/query*", (route) => route.abort());
+  await page.route("**/v1/**/rows*", (route) => route.abort());
   await submit(page, "post", { route: "offline", budget: "10" }, /^executed/);
   await page.getByText("Failed to fetch").waitFor();
   await page.unrouteAll();
@@ -302,16 +302,18 @@ test("the board lists every load, however many pages they take", async (t) => {
     ),
   );
   const page = await visitor(t);
-  await page.route("**/v1/**/query*", (route) => {
-    const postData = route
-      .request()
-      .postData()
-      ?.replace(/"limit":\d+/, '"limit":25');
-    return route.continue({ postData });
+  // A proof names its limit, so it is the page's own code that must ask for less.
+  await page.route("**/*.js", async (route) => {
+    const response = await route.fetch();
+    const body = (await response.text()).replace(/(?<=\.\.\.[\w$]+,limit:)[\w$]+/g, "25");
+    return route.fulfill({ response, body });
   });
+  let laterPages = 0;
+  page.on("request", (it) => (laterPages += Number(/"loads".*"after"/.test(it.postData() ?? ""))));
   await page.reload();
   await addressOf(page);
   assert.equal(await page.getByText("many, up to 1").count(), 60);
+  assert.ok(laterPages >= 2);
 });
 
 test("under a long list, a phone shows why a bid failed", async (t) => {
