@@ -156,7 +156,7 @@ class RotationTest {
   @Test
   void everyOneOfManyReplacedKeysIsKnownWheneverTheRollIsRead() {
     List<CheckedCut.Entry> stale = new ArrayList<>();
-    for (int count : new int[] {1, 62, 1, 1, 130}) {
+    for (int count : new int[] {1, 62, 2, 63, 130}) {
       List<CheckedCut.Entry> changes = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         SigningKey first = key(100 + stale.size());
