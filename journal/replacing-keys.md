@@ -32,7 +32,18 @@ A seat counts only for those named before it, so one pass settles it and no circ
 
 ## Cost
 
-Until a network has one record, the check costs one read a cut. Afterwards it is one batched read for each signer.
-The aim is that this costs at most 2%, and that is not shown yet. On a shared machine, `bench ledger --contracts services` gave 21,817, 19,979 and 15,644 a second without the reads, and 14,908, 18,545 and 27,404 with them forced on, so the noise hides the answer. If a quiet machine shows more, keep a filter of the addresses that have records.
+Accounts that use none of this should pay at most 2% for those that do. Separate runs on a shared machine differed by 40%, and hid the answer. So `bench ledger --beside-accounts N` gives each cut to three ledgers in turn: one in which N strangers have replaced their keys, and two in which none has. The third is a control.
+
+These are with `--purses 200000 --beside-accounts 20000`, on one thread. The control is in brackets.
+
+| Design | Services | Plain |
+|---|---|---|
+| One batched read for each signer, by the wall clock | +6.9% (+1.4%), and +6.1% (+0.1%) beside one account | -0.1% (-0.2%), but +5.7% (-1.0%) beside one |
+| A filter of 2 MiB, by processor time, two seeds | +2.1% (+0.8%), +2.2% (+0.8%) | +0.9% (+0.3%), +0.8% (-0.3%) |
+| A filter of 512 KiB, asked before anything else. Chosen | +1.3% (-0.4%), +0.6% (-0.1%) | Not run again |
+
+The last row made two changes at once, and they were not measured apart. With a million accounts the filter lets a fifth of other signers through, so by these figures it would need to grow.
+
+A filter that only cuts kept up would be wrong after a leap or a snapshot, and a revoked key would then spend at that validator. So the state has a **roll**: four bytes of each such address, in the order of their first change. Records are never removed, so a ledger follows the roll by its length, however its state arrived.
 
 The load replaces no keys. The audit follows whatever changes anyone sends beside it, which `AccountsUnderKillsTest` uses.

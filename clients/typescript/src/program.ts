@@ -161,7 +161,7 @@ export class Program {
       ceiling === null ? intent : { ...intent, ceiling },
       this.bytes,
     );
-    return signedAtHand(unsigned, call.signers);
+    return signedAtHand(unsigned, this.bytes, call.signers);
   }
 
   /**
@@ -226,13 +226,19 @@ export function keysAtHand(parties: readonly Party[]): Signer[] {
   );
 }
 
-export function signedAtHand(unsigned: Deployment, parties: readonly Party[]): Deployment {
+/** A key that signs for the caller may pay its fuel too. It is then more than a sponsor, and means to be. */
+export function signedAtHand(
+  unsigned: Deployment,
+  program: Uint8Array,
+  parties: readonly Party[],
+): Deployment {
+  const callers = asksOnlyFuel(unsigned.intent, program) ? keysAtHand(parties.slice(0, 1)) : [];
   return keysAtHand(parties)
     .filter((key) => key instanceof SigningKey)
-    .reduce(
-      (draft, key) => (draft.awaitedSigners.includes(key.publicKey) ? draft.signedBy(key) : draft),
-      unsigned,
-    );
+    .reduce((draft, key) => {
+      if (!draft.awaitedSigners.includes(key.publicKey)) return draft;
+      return callers.includes(key) ? draft.fundedBy(key) : draft.signedBy(key);
+    }, unsigned);
 }
 
 /** A party that was forgotten would make the caller pay, or be paid, in its place. */

@@ -43,8 +43,9 @@ function change(network: Domain, account: Account, next: Account, call: Change):
   const bytes = hex.decode(EMPTY_BLOCK);
   const { intent } = Program.ofBlock(bytes).call(network, { ...call, signers: [account] });
   const seats = seatsClause([...(intent.seats ?? []), ...next.seatsOf(newcomersOf(next.owners))]);
-  return signedAtHand(Deployment.unsigned({ ...intent, change: next.owners, ...seats }, bytes), [
-    account,
-    next,
-  ]);
+  return signedAtHand(
+    Deployment.unsigned({ ...intent, change: next.owners, ...seats }, bytes),
+    bytes,
+    [account, next],
+  );
 }

@@ -221,6 +221,10 @@ test("guardians propose new owners, who must wait, and the owners cancel", async
   const { height, timeMs } = await net.submit(
     Deployment.parse(proposal.toText()).sponsoredBy(sponsor),
   );
+  const selfPaid = replaceOwners(net.network, guardians, next, {
+    purses: { payer: Purse.of(friend) },
+  });
+  assert.ok(selfPaid.isAuthorized(net.network));
   const seen = await net.client.owners(firm.address, height);
   assert.deepEqual(
     [seen.owners, seen.recovery],

@@ -110,7 +110,7 @@ public final class Draft {
 
   /**
    * Proposes new owners, from {@link Owners#recoveredBy}. Another than the account must pay: name
-   * its purse, and sign with {@link #fundedBy}.
+   * its purse.
    *
    * @param guardians those at hand, each a key or an account
    */
@@ -312,14 +312,24 @@ public final class Draft {
       CallChecks.require(call, supply, known);
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
+    List<PublicKey> deploymentKeys = intent.keys();
+    // A key that signs for the caller may pay its fuel too. It is then more than a sponsor.
+    List<UserKey> funding = new ArrayList<>(funders);
+    for (Signatory account : accounts) {
+      if (account.name().equals(intent.signers().getFirst()) && awaitsOnlyFuel(intent)) {
+        account.allKeys().stream()
+            .filter(it -> deploymentKeys.contains(it.publicKey()))
+            .forEach(funding::add);
+      }
+    }
     for (UserKey key : keys) {
-      boolean isFunder = funders.stream().anyMatch(it -> it.publicKey().equals(key.publicKey()));
+      boolean isFunder = funding.stream().anyMatch(it -> it.publicKey().equals(key.publicKey()));
       deployment =
           intent.keys().contains(key.publicKey()) && !isFunder
               ? deployment.signedBy(key)
               : deployment;
     }
-    for (UserKey key : funders) {
+    for (UserKey key : funding) {
       deployment = deployment.fundedBy(key);
     }
     var _ = Deployment.read(deployment.toBytes()).orThrow();

@@ -15,8 +15,11 @@ import tollgate.state.store.Store;
  * snapshot. See journal/replacing-keys.md.
  */
 final class SignerRoll {
-  /** It takes 2 MiB at most. With a million accounts, 6% of other addresses are read in vain. */
-  private static final int MARK_BITS = 24;
+  /**
+   * It takes 512 KiB, to stay near the processor. With 200,000 accounts, 5% of other addresses are
+   * read in vain.
+   */
+  private static final int MARK_BITS = 22;
 
   private final BitSet marks = new BitSet(0);
   private long length;

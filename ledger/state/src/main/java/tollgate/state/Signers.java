@@ -47,10 +47,9 @@ final class Signers {
       List<Hash> keys = new ArrayList<>();
       for (CheckedCut.Lane lane : cut.lanes()) {
         for (CheckedCut.Entry entry : lane.entries()) {
-          for (Hash signer : entry.authorized().parties().signers()) {
-            if (roll.mayHave(signer)) {
-              keys.add(SignerRecord.keyOf(signer));
-            }
+          Parties parties = entry.authorized().parties();
+          if (mayHaveRecord(parties)) {
+            parties.signers().forEach(it -> keys.add(SignerRecord.keyOf(it)));
           }
         }
       }
@@ -64,7 +63,7 @@ final class Signers {
 
   /** As {@link Authority#lackIn}. */
   Optional<String> lackIn(Intent intent, Parties parties) {
-    return mayLackIn(intent)
+    return mayLackIn(intent) && (intent.concernsOwners() || mayHaveRecord(parties))
         ? Authority.lackIn(
             intent,
             parties,
@@ -94,6 +93,15 @@ final class Signers {
 
   SignerRecord recordOf(Hash address) {
     return find(address).orElseThrow().record();
+  }
+
+  private boolean mayHaveRecord(Parties parties) {
+    for (int i = 0; i < parties.signers().size(); i++) {
+      if (roll.mayHave(parties.signers().get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<Stored> find(Hash address) {

@@ -17,11 +17,17 @@ import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.client.Fate;
 import tollgate.client.Signatory;
+import tollgate.codec.Hash;
+import tollgate.crypto.Domain;
 import tollgate.crypto.SigningKey;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Recovery;
+import tollgate.protocol.Role;
 import tollgate.schema.NetworkFile;
 
 /** Replacing keys, against four real validators. */
@@ -193,6 +199,33 @@ class AccountsTest {
     desk.awaitLaggards();
     assertThat(must("account show dev:60").out()).contains("guardians").doesNotContain("RECOVERY");
     assertThat(AccountFile.ownersIn(folder.resolve("guarded.account")).guardians()).isPresent();
+  }
+
+  @Test
+  void aGuardianPaysForItsProposalFromTheLibrary() throws IOException {
+    must("account guardians --from dev:65 --guardian dev:66");
+    desk.awaitLaggards();
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Hash address = Purse.of(DevelopmentPurses.key(65).publicKey()).address();
+      Owners present = client.owners(address, 0).join().owners().orElseThrow();
+      Signatory guardian = Signatory.of(DevelopmentPurses.key(66));
+      SigningKey heir = SigningKey.generate();
+      Signatory next =
+          new Signatory(present.recoveredBy(1, List.of(heir.publicKey())), List.of(heir));
+      Domain domain = client.network().domain();
+      client
+          .submit(
+              Draft.proposingOwners(domain, present, List.of(guardian), next)
+                  .purse(Draft.PAYER, Purse.of(guardian.name()))
+                  .build())
+          .join();
+      desk.awaitLaggards();
+      assertThat(client.owners(address, 0).join().proof().recovery().map(Recovery::next))
+          .contains(next.owners());
+      Deployment finish = Draft.finishingRecovery(domain, next).build();
+      assertThat(finish.awaitedSigners()).isEmpty();
+      assertThat(finish.intent().role()).isEqualTo(Role.SUCCESSORS);
+    }
   }
 
   @Test
