@@ -14,7 +14,6 @@ The profile is flat. Outside signatures and pairings, no method of ours takes 2 
 | A cut that has run lets go of its decoded deployments, and the checking thread sums up each block | The pause, from 66 to 63, which is near the noise. Three walks over all entries leave the loop |
 | Blocks that are not final gather up to 64 signatures, and not 16, within the same 10 ms | In `SignatureBench`, 11.2 µs in batches of 20 and 8.6 in batches of 75. Four validators' blocks are large anyway, so this is for large committees, where it was not measured |
 | The loop warms a cut's rows together, and keeps one object for each deployment under way in place of four | Its bookkeeping, from 4.6 µs to 3.6 |
-| The door gathers submissions only until its slowest recent check would still make the lane's next block | Not measured. On 300 real validators a submission spent 35 ms at the door, where it waited up to 20 for company that seldom came, and then behind a cut. Missing a block there costs 100 ms |
 
 The first was measured with a second chance in place of exact order. That would have let a cut load a program twice, so the order is now exact, and mended only when something must go.
 
@@ -30,11 +29,12 @@ The first was measured with a second chance in place of exact order. That would 
 | No bounds checks in vectors | Nothing |
 | Keys' tables of five, six or seven teeth; a larger one for the base; unrolled loads | 9.9 µs became 9.1 to 9.4 at best, for 3.6 times the memory. By count of operations it should have been a quarter: the larger tables miss the cache |
 | Gathering 64 submissions at the door, and not 16 | Nothing |
+| Ending that gathering as long before the lane's next block as recent checks took. On 300 real validators it waits up to 20 ms for company that seldom comes | It feeds itself: a slow question to the ledger ends the gathering, which asks more questions. `RunningHandoverTest` failed, with receipts after 1.1 to 1.5 s. Skipping it only where batches hold one was not tried |
 
 ## What is left
 
 - **A pause follows the young generation's size, and its CPU hardly does.** With 150 MB it was 37 ms and 5.4 µs, and with 320 MB it was 67 ms and 4.3 to 5.3. Of the 29 MB that the larger one copied, about 17 were new state, copied twice, and 11 were deployments and receipts in flight.
-- **In a heap that has just grown, a third of a pause is the kernel's,** giving the collector fresh pages. That ends once the heap has been used through.
+- **In a heap that has just grown, a third of a pause is the kernel's,** probably for fresh pages.
 - **The door's question to the ledger waits behind a cut.** It cannot be skipped for known payers, since it is also what stops a flood of old deployments.
 - **Deployments are still decoded into about 45 objects.** The ledger reads nearly all of them, so keeping only the bytes would move the decoding to the thread that is the limit. Flat blocks need the ledger to read them flat.
 - **Half of HTTP's 8 µs is by the request,** at 15 deployments to one. It falls as the rate rises.

@@ -16,6 +16,8 @@ Taking retries as new gave 4,370 to 3,433 of the second row by itself.
 
 **On real validators,** unaudited, on a machine whose other load changed by the minute. Four shared two cores and were offered 6,000, and then twice 7,500, a second. The mean time from door to receipt after 20 s of that was 1,598, 1,880 and 1,940 ms before, and 1,597, 1,586 and 1,530 after. They carried 5,492, 3,640 and 3,005 a second before, and 4,337, 5,731 and 3,632 after, which shows only the noise. The builds differed in other things too.
 
+The surge itself is **not shown** on real validators. Four of one core went from 2,000 to 6,500 a second with a p99 of 606 before and 799 after, and hardly any door shed. From 2,500 to 8,000, which filled their cores, it was 5,655 and 2,647 before, and 3,137 and 6,929 after, with a late generator each time.
+
 **Why two signals.** A quick validator among slow ones is idle in an overload, so its own share of time would overrate the network. Waits alone come a whole path late, and a network at nine-tenths of its limit would take seconds of queue before they did.
 
 **What failed.**

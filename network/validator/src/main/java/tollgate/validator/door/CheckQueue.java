@@ -34,11 +34,8 @@ final class CheckQueue {
    */
   private static final long GAP_MICROS = 4_000;
 
-  /** Nor need they be checked long before the lane's next block. A few take at least this long. */
-  private static final long LEAD_MICROS_MIN = 2_000;
-
-  /** A check waits behind a cut only some of the time, so a slow one is remembered for a while. */
-  private static final double LEAD_KEPT = 0.9;
+  /** Nor need they be checked long before the lane's next block. A few take about this long. */
+  private static final long LEAD_MICROS = 2_000;
 
   /** However slow the lane, their senders are waiting for an answer. */
   private static final long WAIT_MICROS_MAX = 20_000;
@@ -53,7 +50,6 @@ final class CheckQueue {
   private final FairQueue<Long, Submission> queue;
   private final TokenBucket waste;
   private long nextMicros;
-  private long leadMicros = LEAD_MICROS_MIN;
   private int batches;
   private boolean isBatchDue;
   private boolean isGathering;
@@ -98,7 +94,7 @@ final class CheckQueue {
 
   private void gather() {
     long spareMicros =
-        isWorthABatch() ? 0 : Math.min(WAIT_MICROS_MAX, microsUntilBlock.getAsLong() - leadMicros);
+        isWorthABatch() ? 0 : Math.min(WAIT_MICROS_MAX, microsUntilBlock.getAsLong() - LEAD_MICROS);
     long leftMicros = Math.max(nextMicros - loop.nowMicros(), spareMicros);
     if (queue.size() < FEW && leftMicros > 0) {
       isGathering = true;
@@ -136,14 +132,11 @@ final class CheckQueue {
       cost += batch.getLast().checkCost();
     }
     long batchCost = cost;
-    long begunMicros = loop.nowMicros();
     batches++;
     checker.check(
         batch,
         admittedCost -> {
           waste.spend(Math.max(0, batchCost - 2 * admittedCost), loop.nowMicros());
-          long keptMicros = Math.max(LEAD_MICROS_MIN, (long) (LEAD_KEPT * leadMicros));
-          leadMicros = Math.max(keptMicros, loop.nowMicros() - begunMicros);
           batches--;
           scheduleBatch();
         });

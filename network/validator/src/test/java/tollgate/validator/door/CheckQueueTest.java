@@ -23,7 +23,6 @@ class CheckQueueTest {
   private final World world = new World(1);
   private final List<Batch> batches = new ArrayList<>();
   private long blockMs;
-  private long checkMs;
   private long admittedPercent = 100;
   private final CheckQueue queue =
       new CheckQueue(
@@ -32,12 +31,7 @@ class CheckQueueTest {
           (batch, done) -> {
             batches.add(new Batch(elapsedMicros() / 1_000, batch.size()));
             long cost = batch.stream().mapToLong(Submission::checkCost).sum();
-            Runnable end = () -> done.accept(cost * admittedPercent / 100);
-            if (checkMs == 0) {
-              end.run();
-            } else {
-              world.after(1_000 * checkMs, end);
-            }
+            done.accept(cost * admittedPercent / 100);
           },
           _ -> {},
           () -> Math.max(0, 1_000 * blockMs - elapsedMicros()));
@@ -53,16 +47,6 @@ class CheckQueueTest {
     blockMs = 15;
     submitEachMs(10, 300);
     assertThat(batches).containsExactly(new Batch(13, 10));
-  }
-
-  @Test
-  void gatheringMakesNoOneMissABlockWhenChecksWaitBehindCuts() {
-    checkMs = 30;
-    submitEachMs(1, 300);
-    blockMs = elapsedMicros() / 1_000 + 40;
-    submitEachMs(1, 300);
-
-    assertThat(batches.getLast().atMs() + checkMs).isLessThanOrEqualTo(blockMs);
   }
 
   @Test
