@@ -38,6 +38,7 @@ class RandomUpgradesTest {
           new Column("List<Nat, 20>", "[1, 2]", "[1, 2]", "[]"),
           new Column("(Int, Option<String<200>>)", "(3, some(\"y\"))", "(3, [\"y\"])", "(0, [])"));
 
+  @SuppressWarnings("InlineFormatString") // A whole source reads better apart.
   private static final String LOADS =
       """
       ends by 5000000 to owner upgradable<16> by owner after 1000 {

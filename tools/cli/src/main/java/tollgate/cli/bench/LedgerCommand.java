@@ -60,7 +60,7 @@ final class LedgerCommand implements Action {
         "--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
     Failure.checkRange("--threads", threads, 1, WorkerPool.THREADS_MAX);
     Failure.checkRange(
-        "--beside-accounts", accounts, 0, (int) Math.min(1_000_000, 5_000L * (seconds - 1)));
+        "--beside-accounts", accounts, 0, Math.min(1_000_000, 5_000L * (seconds - 1)));
     Plan plan =
         new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS))
             .sentTo(contracts);
