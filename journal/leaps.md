@@ -61,4 +61,58 @@ These four were not measured apart. **A leap is not cheap for the collector:** i
 **A second run, with those four, was silent for 19 s.** Only 19 snapshots were begun in all, so most of the 99 came back by leaps. But survivors on hosts that stole half their time still made one leap of 10 MB in 5 to 10 s, with `execute` idle. So the pace of reading was not the only cause, if it was one.
 One of them then traded its ledger for a snapshot, 110 cuts behind, and that took 19 s. One that has leapt in the last 40 s now keeps its ledger within 200 heights, whatever fails. That has been tried only in the simulator.
 
-**Why those fetches are slow is not known.** The next guess is the server: each slice of 448 KiB waits its turn for the bulk worker, behind history, within 15% of the time by the clock, and passes the loop twice. Count lost fetches and time each stage before changing that.
+## Why those fetches were slow
+
+The second run's samples settle that it was not the fetcher. Returning validators on idle hosts, with nothing stolen, also got about 3 MB a second, and one got nothing for 10 s. The state changes by 3.5 MB a second, so they never gained.
+The samples do not say which of these causes weighed most. All were found by reading, and the fixes were not timed apart.
+
+| Cause | Now |
+|---|---|
+| After two near peers it asked anyone in the world, and a new one for each leap unless the last had reached the present. A far leap takes several round trips on a cold connection, so it landed late, and the next was far again | Its own region goes first. A server is kept while it brings changes twice as fast as they were made |
+| Each slice waited for the bulk worker: behind syncs, and behind everyone's old receipts, in one budget of 15% by the clock | Merging has a worker and a budget of its own. Slices of what is merged go from the loop |
+| A server had 220 ms for each slice that it *claimed*, so one slow server cost up to 18 s | It earns 55 ms for each slice that it *brings*, and more only after others were late |
+| The next leap was asked for only when the last had come | Two stretches are fetched at once, from two servers |
+
+**Racing two servers for one stretch was not built.** Where the fetcher's own loop or link is the limit, each racer would get half, and both would seem slow. Striping one leap over several does not work, since no two servers need merge to the same bytes.
+
+Three stories in `LeapsTest` fail on the old code: a stuck disk at every server, a leap that lands late, and silent servers beside a needed validator. One machine has no cold long connections, so only real ones can show the gain.
+
+## Why so many trail when `execute` is 40% busy
+
+That figure is CPU time. By the clock, cuts were running for 60 to 98% of the time on hosts with little stolen: five busy threads share two cores, of which they use 150%, and `execute` waits for a core about as long as it runs. Hosts with over a quarter stolen had under a tenth idle, so those validators could not have kept up.
+
+On one machine, a validator of two cores beside busy loops, at 6,500 a second, showed the same in `schedstat`. **Lowering the other threads' priority gained nothing.** Each row is three spells of 9 s, in turn.
+
+| At nice 5 | Cuts running, by the clock | `execute`: on a core; waiting for one |
+|---|---|---|
+| None | 54, 48, 53% | 23; 30% |
+| The bulk worker | 55, 51, 48% | 23; 30% |
+| And checks | 46, 51, 42% | 23; 25% |
+| And assistants | 52, 54, 46% | 24; 28% |
+
+The third row may be a small gain, but it is within the noise, and a starved check or bulk worker has dangers of its own.
+
+## Why 201 carried so little on idle cores
+
+In each five seconds, a few survivors on hosts with a third to half stolen were running cuts for 70% of the time or more. Their code was cold from resting, and the compiler, the collector and the bulk worker took more of their CPU than `execute` did. All others waited for them, as designed.
+One part of that was waste: a validator that the quorum waits for is always level with it, so it fetched the receipts that it had leapt over at full speed, on 18 to 29% of a core. While cuts queue it now gives that a tenth of its time.
+
+On one machine, a validator with a third of a core was made the needed one at 5,500 a second. One run each:
+
+| | Silence | Old heights fetched in 5 s | The bulk worker | Carried |
+|---|---|---|---|---|
+| Before that change | 2.2 s | about 30 | 5% of a core | 1,264 |
+| With it | 3.0 s | about 6 | 3% | 970 |
+
+**So no gain in the rate was shown.** In the second run clients also chose that validator's door, which took 3% of a core, and the machine's load average was 57 against 40.
+
+## A return on one core
+
+After 30 s away at 6,400 a second it is at the present 15 s after its start, where that was 20 to 26. It served after 43 s, on a machine whose load average was 60 to 190, so **the 30 s are still missed.** All the rest is warm-up: it ran 110,000 deployments before its code could keep up.
+
+| Tried, in turn on one network | Seconds until it serves |
+|---|---|
+| As it is | 50, 56 |
+| Four compiler threads, or six, for a larger share of the core | 45; 53 |
+| On another: as it is | 35, 44 |
+| Resting for one leap after each failed try, to leave the compiler the core | 54, 51 |

@@ -3,11 +3,11 @@
 - Ids: none
 - Status: open
 - Found by: [runs on 300 validators](../full-load-faults-on-real-machines.md)
-- Test: none. The simulator's slow survivors pass
+- Test: [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass
 - Meanwhile: keep cores to spare, and replace machines that show `catching-up` under the usual load
 
 **Seen.** 99 of 300 were killed at 10,000 a second, on noisy hosts. No receipt came for 19 s, and then the network carried about 3,000 a second until they were back.
 
 **Cause.** Every survivor's vote was needed. One had begun to fetch a snapshot seconds before the kill, and 21 MiB took it 19 s. Afterwards the slowest machine set the rate.
 
-**Since then.** A validator that has lately leapt keeps its ledger while it is near the present. That is tested only in the simulator, and [leaps on such hosts](../leaps.md) still take 5 to 10 s each.
+**Since then.** [Leaps were slow](../leaps.md#why-those-fetches-were-slow) because they came from far servers, behind old receipts. That is mended, and a validator that has lately leapt keeps its ledger while it is near the present. On one machine the silence is 2 to 3 s. This stays open until real machines show the same.
