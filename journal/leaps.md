@@ -116,3 +116,11 @@ After 30 s away at 6,400 a second it is at the present 15 s after its start, whe
 | Four compiler threads, or six, for a larger share of the core | 45; 53 |
 | On another: as it is | 35, 44 |
 | Resting for one leap after each failed try, to leave the compiler the core | 54, 51 |
+| On a third, at a load average of 170 to 425: as it is | 49, 54 |
+| Running cuts while it fetches, once it is near the present | 42, 60 |
+
+None was kept. Of the 35 s, the compilers took 12.2, `execute` 6.8, the loop 5.8, the collector 3.0 and checks 2.3. So only compiled code in the cache, or a cheaper deployment, is likely to reach 30.
+
+## Who is a spare
+
+One that trails still votes, so neither certificates nor polls show it. The leader's roster does, but only in committees that use relays. So it tells every peer, each 5 s, and is counted out for 15. A follower asks the source that feeds it, by `/v1/status`: a new kind of frame would have made it count a source of 0.7.0 as failing.
