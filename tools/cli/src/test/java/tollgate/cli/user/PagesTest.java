@@ -268,13 +268,17 @@ class PagesTest {
   @Test
   void validatorsThatIgnoreTheHeightAreNotBelieved() throws IOException {
     Object newest = new ServiceAnswer(9, Hash.ZERO, new Data.ListOf(List.of()), false).toJson();
+    byte[] proof = run("state dev:0 book --table rows --limit 1").get("proof").base64();
     StandIns.Answers old =
         (_, path) ->
-            Optional.of(new StandIns.Reply(200, newest)).filter(_ -> path.endsWith("/query"));
+            Optional.of(new StandIns.Reply(200, path.endsWith("/rows") ? proof : newest))
+                .filter(_ -> path.endsWith("/query") || path.endsWith("/rows"));
     try (StandIns standIns = new StandIns(network, old);
         Client client = Client.open(standIns.network)) {
-      assertThatThrownBy(() -> client.at(8).query(book, FIRST_ROW).join())
-          .matches(it -> ApiException.problemOf(it).reason().equals(Problem.HEIGHT_GONE));
+      for (ServiceQuery query : List.of(FIRST_ROW, new ServiceQuery.Cells(List.of()))) {
+        assertThatThrownBy(() -> client.at(8).query(book, query).join())
+            .matches(it -> ApiException.problemOf(it).reason().equals(Problem.HEIGHT_GONE));
+      }
     }
   }
 
