@@ -48,3 +48,23 @@ Separate runs on the shared host varied from 27 to 34 µs, which hid every gain.
 | At a node's first visit in a cut, load all its lines at once. A binary search had waited for each in turn | 3.3%, 3.8% |
 | A `put` reuses the row that was just read | 2.5%, 3.5% |
 | All three | 9.6%, 7.6% |
+
+## On a running validator
+
+One validator on one core took the same calls over HTTP, to three such services of a third the size each, from 2,000 payers. The rate was 1.7 times the mean for 3 s in every 10, and 0.7 times otherwise. In each run every call executed, and the services' counts of orders matched the receipts. The host was shared, and its load average is given since it decided more than anything else.
+
+| Mean rate: p50, p99 in ms | 0.7.0, load 120 to 240 | 0.8.0, load 30 to 120 | 0.8.0, just restarted, load 240 to 430 |
+|---|---|---|---|
+| 2,500 for 30 s | 63, 111 | 63, 108 | |
+| 3,500 for 30 s | 77, 3,371, with a late generator | 60, 103 | 89, 282 |
+| 5,000 for 30 s | 116, 8,601 | 80, 163 | 140, 1,678 |
+| 5,000 for 120 s | | 80, 193 | |
+| 6,500 for 30 s | | | 375, 4,859 |
+
+0.8.0 has all its other changes too. With the new meter and before most of those, two runs of a minute at 5,000 had a p99 of 957, and of 4,498 just after a restart and under a profiler.
+
+A call cost the process 111 to 141 µs, so a burst of 8,500 a second fills the core, and the meter is no longer the limit. Four validators with the regions' delays were not measured. They would add about 400 ms, and votes.
+
+## What was not worth doing
+
+In the freight workload, services' code is a third of the ledger's time and plain code three-fifths. No method of either takes 2%, and most of the rest waits for memory, so neither was changed. One thing did show: asking at each service's end what is held for it built a map of lists, for 1.1% of the ledger's time. That index is now flat arrays. Its gain was not measured by itself.

@@ -13,4 +13,6 @@
 
 **`else abort`.** A call set a timer past an end that `on start` had fixed. It neither aborted nor fired, and a worker got nothing. Under rules 8 such a call aborts, as it does past `ends by`, in stored programs too. A deployment aborts if `on start` leaves such a timer behind its end, in whichever order it did the two.
 
-**Not changed.** In a timer's turn, which needs `try` to abort at all, such a timer is still set and dropped. No caller would hear of the abort, and it would undo a last payment that went through under rules 7.
+**In turns.** The first repair left out all turns, since an abort there undoes a last payment that went through under rules 7. A model tester then made the call from another service's `try` timer, which booked a job whose timer was dropped. Now a written `else abort` always runs, and so does the abort of any call. Only a service's own turn, for a timer with no `else`, goes on.
+
+**Changed test.** `aTurnWhoseElseOnlyAbortsIsNotUndoneByAnEarlyEnd` held the first choice. Its successor expects the abort, and the old result where there is no `else`.

@@ -41,8 +41,8 @@ record Timers(Transaction transaction, Scope scope) {
     }
     long askedMs = Math.max(0, dueMs);
     long filedMs = filedMs(askedMs);
-    // An abort tells a caller. In a turn it could only undo the service's last work.
-    if (isSureToBeDropped(filedMs) && (transaction.isSigned || TimedMethods.goesOnIfUnset(term))) {
+    // With no else and no caller to tell, an abort could only undo the service's last work.
+    if (isSureToBeDropped(filedMs) && (term.otherwise() != null || !transaction.isTurnOf(scope))) {
       return "the service ends before this timer is due";
     }
     Cost held = Prices.timer(signature);

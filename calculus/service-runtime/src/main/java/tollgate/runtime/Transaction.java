@@ -222,6 +222,11 @@ final class Transaction {
     return visit(cut.living(id));
   }
 
+  /** Whether it is this service's own timer or end, and so no one has called the service. */
+  boolean isTurnOf(Scope scope) {
+    return !isSigned && visited.getFirst().bindings.id().equals(scope.bindings.id());
+  }
+
   /** Begins to work on a service, whether or not it has ended. */
   Scope visit(Deployed service) {
     cut.countLoad(service);

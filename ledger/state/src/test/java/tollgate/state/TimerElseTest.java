@@ -85,13 +85,38 @@ class TimerElseTest {
     assertThat(eventsByTheEnd()).containsExactly("1");
   }
 
-  @Test
-  void aTurnWhoseElseOnlyAbortsIsNotUndoneByAnEarlyEnd() {
+  @ParameterizedTest
+  @ValueSource(strings = {"else abort \"too late\"", ""})
+  void andACallFromAnotherServicesTimer(String otherwise) {
+    Published jobs =
+        deploy(
+            """
+            on start { endAt(1_010_000) }
+            private method ring() { emit("rang") }
+            method set(due: Int) { ring() at due %s }"""
+                .formatted(otherwise));
+    story.deploy(
+        "agent",
+        """
+        ends by 1_500_000 to owner {
+          private method book(due: Int) { s.set(due); emit(due) }
+          on start { try book(1_010_001) at 1_005_000; try book(1_010_000) at 1_005_000 }
+        }""",
+        jobs);
+    exchange.nowMs = 1_005_000;
+    assertThat(eventsByTheEnd()).containsExactly("1010000", "\"rang\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTurnIsUndoneByAnEarlyEndOnlyIfItsElseSaysSo(boolean aborts) {
     deploy(
         """
         on start { endAt(1_010_000); try pay() at 1_009_500 }
-        private method pay() { emit(1); try pay() at now() + 1000 from fuel else abort "dry" }""");
-    assertThat(eventsByTheEnd()).containsExactly("1");
+        private method ring() { emit(2) }
+        private method pay() { emit(1); ring() at now() + 1000 %s }"""
+            .formatted(aborts ? "else abort \"dry\"" : ""));
+    assertThat(eventsByTheEnd()).hasSize(aborts ? 0 : 1);
   }
 
   @ParameterizedTest

@@ -49,6 +49,9 @@ final class Activation {
   /** The service that this deploys, if any. */
   private Model.Party starting;
 
+  /** The service whose timer or end this is, if any. */
+  private Model.Party turning;
+
   private long neededUntilMs;
   private long steps;
   private int events;
@@ -60,6 +63,7 @@ final class Activation {
 
   Model.Effect run(Model.Party party, Routine routine, List<Object> arguments) {
     starting = routine.equals(party.code().entry()) ? party : null;
+    turning = model.isTurn ? party : null;
     try {
       call(party, routine, arguments, null);
       require(
@@ -424,7 +428,7 @@ final class Activation {
     boolean owesElse = timer.otherwise() != null && !isAbort(timer.otherwise());
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
-        || (neverFires && (owesElse || !model.isTurn))
+        || (neverFires && (timer.otherwise() != null || !frame.party().equals(turning)))
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
         || (timer.fuel() != null && !fits(Type.TOKENS, eval(timer.fuel())))
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
