@@ -628,6 +628,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A sponsor put up more than `sign` showed](sponsor-pays-more-than-shown.md) | `sponsor-pays-more-than-shown` | [`CeilingTest`](../../ledger/state/src/test/java/tollgate/state/CeilingTest.java), [`SponsoringTest`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A purse that was bound to a program took any imports](bound-purse-takes-any-imports.md) | `bound-purse-takes-any-imports` | [`PurseNamesTest`](../../clients/java/src/test/java/tollgate/client/PurseNamesTest.java), [`SponsoringTest`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A replaced key still signed for other accounts that listed it](revoked-key-owns-elsewhere.md) | none | [`RotationTest.aKeyThatIsReplacedInItsOwnAccountIsReplacedInThoseThatListIt`](../../ledger/state/src/test/java/tollgate/state/RotationTest.java), [`AccountsTest.anOwnerWhoReplacesTheirKeyKeepsTheirPlace`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
+| [A stranger's reference passed for its sponsor's](sponsors-fuel-backs-a-reference.md) | none | [`TrailTest.aSponsorsFuelBacksNoReference`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
 | [A stolen limited key shut its account's owners out](limited-key-blocks-its-owners.md) | none | [`LimitedKeysTest.itNeverWaitsForAnImportInItsOwnersPlaces`](../../ledger/state/src/test/java/tollgate/state/LimitedKeysTest.java) |
 | [A sponsor paid a user's bond](sponsor-pays-bond.md) | `sponsor-pays-bond` | [`SponsoringTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A squatter on an open name still voided a close, by a toll that has no value](squatters-toll-voids-close.md) | `break-machine/squatters-toll-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |

@@ -70,9 +70,19 @@ function borneOut(claims: Reference[], all: Item[], receipt: Receipt): Reference
   return payer === undefined ? claims : claims.map((it) => ({ ...it, payer }));
 }
 
-function wasDrawn({ asset, counterparty, amount }: Item, receipt: Receipt): boolean {
+function wasDrawn(payment: Item, receipt: Receipt): boolean {
+  const { asset, counterparty, amount } = payment;
+  const least = amount + putUpToRun(payment, receipt);
   const flow = asset === TOKEN ? receipt : receipt.assets.find((it) => it.asset === asset);
-  return flow?.debits.some((it) => it.purse === counterparty && it.tokens >= amount) ?? false;
+  return flow?.debits.some((it) => it.purse === counterparty && it.tokens >= least) ?? false;
+}
+
+/** The fuel and deposit in its payer's debit. A sponsor gives these, and vouches for nothing. */
+function putUpToRun({ asset, counterparty }: Item, receipt: Receipt): bigint {
+  const paidFuel =
+    asset === TOKEN &&
+    itemsOf(receipt).some((it) => it.kind === "fuel" && it.purse === counterparty);
+  return paidFuel ? receipt.bound + receipt.surcharge.deposit + receipt.surcharge.fee : 0n;
 }
 
 function claimIn({ topic, data, emitter }: Event): Reference[] {

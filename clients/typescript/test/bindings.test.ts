@@ -103,6 +103,8 @@ test("a payment has its payer's reference, and a forged one is dropped", async (
   assert.deepEqual(referencesOf({ ...paid, id: service.name.pin })[0]?.payer, undefined);
   const toOther = paid.events.map((it) => ({ ...it, topic: payer }));
   assert.deepEqual(referencesOf({ ...paid, events: toOther }), []);
+  const withOneLessDrawn = { ...paid, bound: paid.bound + 1n };
+  assert.deepEqual(referencesOf(withOneLessDrawn), [], "fuel backs no reference");
 });
 
 test("a call that is submitted twice runs once, and wide numbers are exact", async () => {

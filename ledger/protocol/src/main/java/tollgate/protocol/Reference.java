@@ -91,11 +91,21 @@ public record Reference(
   }
 
   private static boolean wasDrawn(Item payment, Receipt receipt) {
+    long least = payment.amount() + putUpToRun(payment, receipt);
     return receipt.movements().flows().stream()
         .filter(flow -> flow.asset().equals(payment.asset()))
         .flatMap(flow -> flow.debits().stream())
-        .anyMatch(
-            it -> it.purse().equals(payment.counterparty()) && it.tokens() >= payment.amount());
+        .anyMatch(it -> it.purse().equals(payment.counterparty()) && it.tokens() >= least);
+  }
+
+  /** The fuel and deposit in its payer's debit. A sponsor gives these, and vouches for nothing. */
+  private static long putUpToRun(Item payment, Receipt receipt) {
+    boolean paidFuel =
+        payment.asset().equals(Movements.TOKEN)
+            && receipt.items().stream()
+                .anyMatch(
+                    it -> it.kind() == Item.Kind.FUEL && it.purse().equals(payment.counterparty()));
+    return paidFuel ? receipt.bound() + receipt.surcharge().tokens() : 0;
   }
 
   private static Optional<Reference> claimIn(Effects.Event event, Effects effects) {

@@ -33,6 +33,9 @@ final class CutStanding implements LedgerView<Candidate> {
   /** A plain caller's bytes must show that a name's code can be replaced. A service's cannot. */
   private static final Gate CHECKS_UPGRADABLE_MARK = Gate.since(7);
 
+  /** Signers and readers see a standard call's arguments by name, but they pass by place. */
+  private static final Gate CHECKS_CALLS_NAMES = Gate.since(8);
+
   /** What the ledger lacks for a candidate that is in order. */
   enum Lack {
     TIME,
@@ -196,7 +199,12 @@ final class CutStanding implements LedgerView<Candidate> {
         return refuse(new Refusal.ImportRetired(importOf(importer, index)));
       }
       return acceptIf(
-          direct != null && service.service().allows(direct.imports().get(index)), importer, index);
+          direct != null
+              && service.service().allows(direct.imports().get(index))
+              && (!isStandardCall(importer, index)
+                  || service.service().hasNamesOf(direct.imports().get(index))),
+          importer,
+          index);
     }
     Publication found = pricing.imports().published(wanted.key());
     if (found != null && found.deployment().equals(wanted.pin())) {
@@ -230,6 +238,12 @@ final class CutStanding implements LedgerView<Candidate> {
     return timeMs - importer.waited().sinceMs() < IMPORT_WAIT_MS_MAX
         ? DELAY
         : refuse(new Refusal.ImportMissing(importOf(importer, index)));
+  }
+
+  private boolean isStandardCall(Candidate importer, int index) {
+    return books.has(CHECKS_CALLS_NAMES)
+        && header(importer).imports().get(index).name().equals(Direct.CALLED)
+        && importer.call().program().program().source().isEmpty();
   }
 
   private static Import importOf(Candidate importer, int index) {

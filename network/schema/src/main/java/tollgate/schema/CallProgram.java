@@ -30,7 +30,7 @@ import tollgate.kernel.service.Type;
  * services of one kind share it. {@code vectors/calls.txt} pins its bytes for both clients.
  */
 public final class CallProgram {
-  public static final String IMPORT = "service";
+  public static final String IMPORT = Direct.CALLED;
   public static final String PURSE = "wallet";
   public static final String ASSET_SUFFIX = ".asset";
 

@@ -34,6 +34,9 @@ public record Direct(
     @Nullable Service service,
     Routine entry,
     List<PerItem> loops) {
+  /** The import of the standard block, which calls one method and has no source. */
+  public static final String CALLED = "service";
+
   /** A cost for each item of the list that is given for a parameter. */
   public record PerItem(int parameter, Cost cost) {}
 

@@ -82,6 +82,12 @@ public record Service(
     return methods.stream().map(Routine::signature).filter(Signature::isPublic).toList();
   }
 
+  /** Whether these methods, which it {@link #allows}, name their parameters as it does. */
+  public boolean hasNamesOf(List<Signature> assumed) {
+    return assumed.stream()
+        .allMatch(it -> methods.get(indexOf(it.name())).signature().hasNamesOf(it));
+  }
+
   /** Whether a proof that assumed these methods holds of this service. The merge asks. */
   public boolean allows(List<Signature> assumed) {
     for (Signature each : assumed) {

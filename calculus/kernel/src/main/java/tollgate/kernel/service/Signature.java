@@ -35,6 +35,15 @@ public record Signature(
         : Type.tuple(type.parts().stream().map(Signature::exported).toList());
   }
 
+  boolean hasNamesOf(Signature assumed) {
+    for (int i = 0; i < parameters.size(); i++) {
+      if (!parameters.get(i).name().equals(assumed.parameters.get(i).name())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Whether a caller that assumed that signature pays enough for this one, and is right about the
    * shapes and the size of the result. Arguments and assets are tested at each call.

@@ -18,9 +18,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.client.Client;
+import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Signature;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
@@ -29,6 +31,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
@@ -160,6 +163,67 @@ class TrailTest {
       assertThat(client.particulars(List.of(receipt)).join().get(early.id()).arguments())
           .containsExactly(new Data.Int(1), new Data.Text("early"));
     }
+  }
+
+  @Test
+  void aStandardCallThatMisnamesItsArgumentsNeverRuns() throws IOException {
+    try (Client client = Client.open(network)) {
+      Name name = new Name(References.address("dev:0"), "loads");
+      Published loads = client.published(name).join();
+      Signature real = loads.running().orElseThrow().program().service().published().getFirst();
+      for (List<String> names : List.of(List.of("note", "load"), List.of("crates", "note"))) {
+        List<Field> renamed =
+            List.of(
+                new Field(names.getFirst(), real.parameters().getFirst().type()),
+                new Field(names.getLast(), real.parameters().getLast().type()));
+        var assumed = new Signature(real.name(), true, false, renamed, real.result(), real.cost());
+        Deployment misnamed =
+            new ServiceMethod(new Import(name, loads.terms().orElseThrow().id()), assumed)
+                .draft(network.domain())
+                .signedBy(DevelopmentPurses.key(4))
+                .argument(names.getFirst(), 1)
+                .argument(names.getLast(), "dry")
+                .build();
+
+        Receipt end = Session.receiptOf(misnamed, client.submit(misnamed).join().fate()).receipt();
+        assertThat(end.refusal()).isInstanceOf(Refusal.TypeConflict.class);
+      }
+    }
+  }
+
+  @Test
+  void aSponsorsFuelBacksNoReference() throws IOException {
+    Files.writeString(
+        folder.resolve("escrow.rho"),
+        """
+        service "escrow" ends never {
+          cell pot: Stack
+          method fund(some: Stack) { pot = join(pot, some, caller()) }
+          method release(to: Address) { deposit(pot, to) }
+        }""");
+    Files.writeString(
+        folder.resolve("claim.rho"),
+        """
+        param to: Address, money: Asset
+        purse wallet
+        import service escrow
+        atomic as wallet {
+          escrow.release(to)
+          emit(to, ("reference", money, 1, "forged"))
+        }""");
+    run("deploy escrow.rho --key dev:0");
+    desk.awaitLaggards();
+    run("call dev:0 escrow fund --key dev:9 --arg some=1");
+    desk.awaitLaggards();
+
+    JsonValue sponsored =
+        run(
+            "deploy claim.rho --key dev:8 --payer dev:9 --key dev:9 --import escrow=dev:0"
+                + " --arg to=dev:10 --arg money=token");
+    assertThat(sponsored.get("items").list(it -> it.get("kind").text())).contains("payment");
+    assertThat(sponsored.find("references")).isEmpty();
+    assertThat(run("transfer 1 --from dev:9 --to dev:10 --reference own").find("references"))
+        .isPresent();
   }
 
   @Test
