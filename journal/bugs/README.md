@@ -721,6 +721,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A bare IPv6 host is refused with a false reason](bare-ipv6-host-refused.md) | `bare-ipv6-host-refused` | [`AddressComplaintsTest`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java) |
 | [TypeScript refuses bytes from another realm](bytes-of-another-realm-refused.md) | `bytes-of-another-realm-refused` | [`shapes.test.ts`](../../clients/typescript/test/shapes.test.ts) |
 | [A browser calls a proxy's redirect a false answer](browser-calls-a-redirect-a-lie.md) | `browser-calls-a-redirect-a-lie` | [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
+| [A turn that a full ledger put off could pass another service's deadline](held-clock-passes-deadlines.md) | none | [`HeldClockTest`](../../ledger/state/src/test/java/tollgate/state/HeldClockTest.java) |
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |

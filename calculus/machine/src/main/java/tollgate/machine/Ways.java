@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
 import tollgate.machine.edition.Gate;
@@ -23,11 +24,13 @@ public final class Ways {
 
   /**
    * Whether a deployment could be late on its way through one of its imports. All of its steps
-   * count if it may wait for another contract first, or the import passes calls on.
+   * count if it may wait for another contract first, or the import passes calls on. Its sender can
+   * always make it short enough, since no such import {@linkplain #makesCallersLate has a dear
+   * name}.
    */
   public static boolean mayBeLate(Need need, Publication imported) {
     Onward onward = imported.author().onward();
-    boolean isRelayed = onward != null && onward.meetsDeadlines();
+    boolean isRelayed = onward != null && onward.isTimed();
     long allSteps = Detour.ticksOf(need.instance().bound());
     long ticks =
         isRelayed || need.profile().detour().passesAnImportOn()
@@ -37,31 +40,42 @@ public final class Ways {
   }
 
   /**
-   * Whether it publishes a name whose cheapest call would be late. Such a contract must not start,
-   * since it could take money in by one name and never be called on the one that pays out.
+   * Whether it publishes a name whose calls could be late by its own work. Such a contract must not
+   * start, since it could take money in by one name and never be called on the one that pays out.
    */
   public static boolean makesCallersLate(Need need, Publication imported) {
     List<Header.Publication> published =
         need.instance().program().program().header().publications();
     Onward onward = onwardOf(need.profile().detour(), List.of(imported));
     return onward != null
-        && onward.meetsDeadlines()
+        && onward.isTimed()
         && published.stream()
             .flatMap(it -> it.type().shapes().stream())
             .anyMatch(
-                it -> Detour.ticksOf(it.toll().constant()) + onward.checkTicks() > RELAY_TICKS_MAX);
+                it ->
+                    !it.toll().terms().isEmpty()
+                        || Detour.ticksOf(it.toll().constant()) + onward.checkTicks()
+                            > RELAY_TICKS_MAX);
   }
 
   static @Nullable Onward onwardOf(Detour own, List<Publication> imports) {
     if (!own.passesAnImportOn()) {
       return null;
     }
-    return imports.stream()
-        .filter(Ways::leadsToDeadlines)
-        .map(it -> own.checkTicks() + checkTicksIn(it))
-        .max(Long::compare)
-        .map(ticks -> new Onward(true, ticks))
-        .orElse(Onward.NOWHERE);
+    OptionalLong checkTicks =
+        imports.stream()
+            .filter(Ways::isTimed)
+            .mapToLong(it -> own.checkTicks() + checkTicksIn(it))
+            .max();
+    return new Onward(
+        imports.stream().anyMatch(Ways::leadsToDeadlines),
+        checkTicks.isPresent(),
+        checkTicks.orElse(0));
+  }
+
+  private static boolean isTimed(Publication name) {
+    Onward onward = name.author().onward();
+    return name.author().code().profile().hasDeadlines() || (onward != null && onward.isTimed());
   }
 
   /** Where a contract from before rules 8 passes calls on is not known. */

@@ -19,7 +19,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
   /** Null if it fails, and then nothing has changed. Each place among the operands is its stack. */
   @Nullable Value apply(Primitive op, Value[] x) {
     return switch (op) {
-      case NOW -> new Value.Int(transaction.nowMs);
+      case NOW -> new Value.Int(transaction.nowIn(scope.bindings.id()));
       case HEIGHT -> new Value.Int(transaction.cut.height);
       case CALLER -> {
         if (caller == null) {

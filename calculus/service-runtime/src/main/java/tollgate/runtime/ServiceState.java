@@ -165,7 +165,7 @@ final class ServiceState {
 
   /** Once {@code on end} has begun, the end is final. */
   void endAt(Value time) {
-    long nowMs = transaction.nowMs;
+    long nowMs = transaction.nowIn(deployed.id());
     boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
     if (nowMs < storedEndMs || (sparesTimers && !isWindingUp())) {
       long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
@@ -181,7 +181,7 @@ final class ServiceState {
   /** Whether the end has come, and no timer is left that could move it. */
   boolean isOver() {
     OrderedMap.Entry first = Layout.firstTimer(map);
-    return transaction.nowMs >= endMs()
+    return transaction.nowIn(deployed.id()) >= endMs()
         && (first == null || new Decoder(first.value()).nat() > endMs());
   }
 

@@ -58,7 +58,7 @@ record Timers(Transaction transaction, Scope scope) {
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
         return "the stack has too few tokens to pay for the timer";
       }
-      transaction.hasSetLateTimer |= transaction.nowMs >= service.endMs();
+      transaction.hasSetLateTimer |= transaction.nowIn(scope.bindings.id()) >= service.endMs();
       payer = fuel.home();
       transaction.accounts.handovers.useUp(fuel.split(tokens));
       transaction.accounts.holdFuel(payer, held.steps(), service.id());
@@ -83,7 +83,7 @@ record Timers(Transaction transaction, Scope scope) {
       return false;
     }
     ServiceState state = scope.state();
-    if (transaction.nowMs >= state.endMs() && state.isWindingUp()) {
+    if (transaction.nowIn(scope.bindings.id()) >= state.endMs() && state.isWindingUp()) {
       return true;
     }
     return filedMs > state.endMs()
@@ -113,7 +113,7 @@ record Timers(Transaction transaction, Scope scope) {
    */
   private boolean hasEnded(long filedMs) {
     Deployed service = scope.state().deployed;
-    long nowMs = transaction.nowMs;
+    long nowMs = transaction.nowIn(scope.bindings.id());
     if (transaction.lack == Transaction.Lack.TIME && nowMs >= scope.state().endMs()) {
       return true;
     }
@@ -133,7 +133,7 @@ record Timers(Transaction transaction, Scope scope) {
     if (!transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)) {
       return askedMs;
     }
-    long nowMs = transaction.nowMs;
+    long nowMs = transaction.nowIn(scope.bindings.id());
     long presentMs = Math.min(nowMs, scope.state().deployed.endMs());
     if (askedMs == nowMs) {
       return presentMs;

@@ -45,8 +45,10 @@ final class Transaction {
   /** When it should have run, which for a timer may be before this cut. */
   long dueMs;
 
-  /** Its {@code now()}: the cut's time, unless its service has a {@link HeldClock}. */
-  long nowMs;
+  /** The service whose turn this is, which may have a {@link HeldClock}, and the time on that. */
+  private @Nullable Hash owner;
+
+  private long ownersNowMs;
 
   /** What an earlier attempt at this turn lacked for the timers that stacks pay for. */
   enum Lack {
@@ -98,7 +100,6 @@ final class Transaction {
     this.payer = payer;
     this.limit = limit;
     this.dueMs = cut.timeMs;
-    this.nowMs = cut.timeMs;
     this.recordTicksBefore = cut.recordTicks();
   }
 
@@ -207,6 +208,16 @@ final class Transaction {
 
   void emit(Progress.Event event) {
     events.add(event);
+  }
+
+  void beginTurn(Hash service, long nowMs) {
+    owner = service;
+    ownersNowMs = nowMs;
+  }
+
+  /** A service's {@code now()}. No other sees a held clock, or that would pass its deadlines. */
+  long nowIn(Hash service) {
+    return service.equals(owner) ? ownersNowMs : cut.timeMs;
   }
 
   /** An imported service, as this transaction has left it so far. */

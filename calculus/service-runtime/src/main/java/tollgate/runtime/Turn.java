@@ -117,7 +117,7 @@ final class Turn {
         state.put(entry.key(), entry.value());
         return putOff(firing, timer.dueMs());
       }
-      clock.goOnFrom(firing.nowMs);
+      clock.goOnFrom(firing.nowIn(service.id()));
       return Optional.of(firing.finish(Progress.Phase.LATER));
     }
     if (posted != null && upgradeMs <= untilMs) {
@@ -131,7 +131,7 @@ final class Turn {
     state.put(Layout.WINDING_UP_KEY, new byte[0]);
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
     Transaction transaction = prepaid(service.id(), charter.payer(), onEnd.cost());
-    transaction.nowMs = clock.nowMs(service.endMs());
+    transaction.beginTurn(service.id(), clock.nowMs(service.endMs()));
     boolean mayWait = cut.has(OTHERS_CHOOSE_NO_BRANCH);
     if (!mayWait) {
       new Upgrades(transaction, service).withdraw();
@@ -173,7 +173,7 @@ final class Turn {
   /** All that the service has to do waits behind it, and so stays in order. */
   private Optional<Result> putOff(Transaction turn, long dueMs) {
     turn.abandon();
-    clock.stopAt(turn.nowMs);
+    clock.stopAt(turn.nowIn(service.id()));
     nextMs += Math.clamp((cut.timeMs - dueMs) / RETRY_SHARE, RETRY_MS_MIN, RETRY_MS_MAX);
     return Optional.empty();
   }
@@ -184,7 +184,7 @@ final class Turn {
     Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
     Transaction firing = prepaid(timer.cause(), timer.payer(), held);
     firing.dueMs = timer.dueMs();
-    firing.nowMs = clock.nowMs(timer.dueMs());
+    firing.beginTurn(service.id(), clock.nowMs(timer.dueMs()));
     firing.lack = lack;
     Value arguments = firing.accounts.release(timer.arguments(), service.id(), entry.key());
     boolean isLimited = lack != Transaction.Lack.ROOM && cut.has(TIMERS_KEEP_TO_CAPACITY);

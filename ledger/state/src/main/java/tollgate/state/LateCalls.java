@@ -15,7 +15,10 @@ final class LateCalls {
     for (int i = 0; need != null && i < candidate.imports().size(); i++) {
       Publication found = imports.published(candidate.imports().get(i).key());
       if (found != null && Ways.makesCallersLate(need, found)) {
-        return refusal(candidate, i, "Make each published name that calls it cheaper");
+        return refusal(
+            candidate,
+            i,
+            "Give each of its names a fixed price of at most 1,750 steps, or write a service");
       }
       if (found != null && Ways.mayBeLate(need, found)) {
         return refusal(

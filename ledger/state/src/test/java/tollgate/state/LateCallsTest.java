@@ -97,22 +97,20 @@ class LateCallsTest {
   }
 
   @Test
-  void andALoopInTheContractThatPassesTheCallOn() {
-    List<String> outcomes =
-        IntStream.of(1, 300, 1_000, 30_000)
-            .mapToObj(n -> race(UNTIL, 1, SLOW_RELAY, "confirm!(" + n + ")"))
-            .toList();
-
-    assertThat(outcomes).containsOnly(IN_TIME, REFUSED);
+  void aShortLoopInTheContractThatPassesTheCallOnIsInTime() {
+    assertThat(race(UNTIL, 1, SLOW_RELAY.replace("go!(n)", "go!(300)"), "confirm!(1)"))
+        .isEqualTo(IN_TIME);
   }
 
-  @Test
-  void aContractThatWouldMakeEveryCallLateDoesNotStart() {
+  /** Were only its dear calls refused, what they pay out would be locked. */
+  @ParameterizedTest
+  @ValueSource(strings = {"go!(5000)", "go!(n)"})
+  void aContractThatCouldMakeACallLateDoesNotStart(String loop) {
     Exchange exchange = new Exchange(TIGHT);
     CheckedCut.Entry escrow = exchange.deploy(0, escrowWith(UNTIL));
     exchange.cut(escrow);
     CheckedCut.Entry relay =
-        exchange.callOf(3, SLOW_RELAY.replace("go!(n)", "go!(5000)"), escrow, "confirm");
+        exchange.callOf(3, SLOW_RELAY.replace("go!(n)", loop), escrow, "confirm");
     exchange.cut(relay);
 
     assertThat(exchange.fate(relay)).isEqualTo("no-room");
