@@ -86,6 +86,7 @@
 - [Holding cuts for an archive that is away](holding-cuts.md)
 - [Keeping each cut for as long as its receipts](keeping-cuts.md)
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
+- [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [A forecast that resembles real machines, and what it chose](forecast-on-real-machines.md)
 - [One rule for admission](admission.md)

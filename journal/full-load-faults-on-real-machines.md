@@ -101,3 +101,40 @@ Run 3:
 ## The second round of runs
 
 Leaps now come from near servers, on a thread of their own. Cuts are sealed behind the next, and doubted blocks travel apart from cuts. The questions are the same three, and one more: does the rate with 201 left follow the slowest survivor's CPU?
+
+One run of `da52c4ba`, with the same layout and faults, and no run of 0.7.0 beside it. **These hosts were calmer,** with 2% stolen from the median one and 30 to 50% from the worst, so it does not compare with runs 1 to 3.
+
+| | 4. `da52c4ba` | Target |
+|---|---|---|
+| No fault, seconds 50 to 90: unserved; p50 and p99 of each ten seconds | 0; 600 to 645; 850 to 1,030 | 0; 550; 800 |
+| The longest silence after the kill | 0.25 s | 5 s |
+| Carried while 99 were away; the p50 | 6,889 to 8,562; about 2,500 | 10,000, or 0.8 of what the slowest can run |
+| Carried in the worst ten seconds of the return | 8,712 | 9,500 |
+| From a returning validator's first log line until it serves: median, last | 35 s, 72 s | 20 s, 45 s |
+| Unserved in all, of 1.9 million | 90,576 | 0 |
+| Audit of one generator's record against all receipts | Clean, in 63 s. Five validators were still filling | |
+
+The silence is gone, and **the other targets are missed.** With 201 left, a certificate waited 1.2 s for one host that had 41% of its time stolen and 4% idle. The validator whose log we read spent its first 23 s running old cuts before it fetched a snapshot, reached the present 7 s later, and served after 18 s more.
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal%
+      0   1650      0    460    705  300 19/19 93/125 13/22 5/45
+     10   4052      0    545    930  294 19/20 96/127 20/30 7/49
+     20   6275      0    685   1300  291 16/22 114/151 28/40 3/40
+     30   8483      0    620   1035  294 14/15 114/151 32/45 3/44
+     40   9920      0    600    960  295 14/17 114/155 34/46 2/40
+     50   9991      0    635   1015  291 13/14 112/146 37/49 2/49
+     60  10042      0    600    850  293 14/17 115/151 34/45 2/41
+     70   9981      0    615    895  294 14/16 116/151 34/45 2/34
+     80   9949      0    645   1030  290 12/14 116/163 38/53 2/41
+     90  10046     48    640   2215  284 13/15 115/152 34/47 2/50
+    100   6889  15387   2545    inf  197 9/11 97/129 25/34 1/31
+    110   7675  22997   2880    inf  198 8/9 94/130 27/35 1/41
+    120   7409  23471   2490    inf  199 8/9 89/119 29/37 1/37
+    130   8562  15685   2340    inf  200 9/10 98/124 28/36 2/35
+    140   8712   8786   2275    inf  200 9/9 105/131 29/38 3/39
+    150   9321   4185   1775    inf  201 10/180 110/188 30/42 2/38
+    160   9505     17   1750  23525  194 10/64 123/192 33/44 2/51
+    170  11399      0   1225   8105  191 11/81 133/185 37/51 3/54
+    180  11347      0    760   1260  195 11/44 124/180 37/51 2/38
+    190  10062      0    650    990  207 13/19 116/165 35/47 2/37
+    200   9975      0    655    935  219 12/14 117/157 36/46 2/34

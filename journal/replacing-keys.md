@@ -28,7 +28,7 @@ At first an owner was a bare key, and [a replaced one still spent elsewhere](bug
 | Make the owner one more signer of the intent | No new format, but `isJoint` and the programs that read their signers would see a stranger |
 | Name the owner's own approvers in a clause | Chosen. The check still reads only records that the intent names |
 
-A seat counts only for those named before it, so one pass settles it and no circle can vouch for itself. A new owner cannot join through the account that it joins. The ledger can still be led into a circle by dropping the last other owner, which the command refuses, or by two changes in one cut that both parties sign.
+A seat counts only for those named before it, so one pass settles it and no circle can vouch for itself. A new owner cannot join through the account that it joins. At first only the command refused to drop the last owner that has a key, and a model tester locked two accounts through the library. The ledger now refuses it, looking through up to 32 accounts. [Two changes in one cut](bugs/losses-that-remain.md) can still close a circle.
 
 ## Cost
 

@@ -3,3 +3,30 @@
 ## The question
 
 Do 300 validators of four cores carry 20,000 deployments a second for two minutes, with a p50 of 700 ms and a p99 of 1,000? If not, which thread is the limit? One machine holds only four such validators, whose blocks are 75 times as large as these, so only the whole committee can tell.
+
+## The run
+
+One run of `da52c4ba`. 152 machines of eight cores held two validators each, and twelve sent the freight workload's services. Packets were of 60,000 bytes. The load rose for 40 s, and was measured from second 50. The cluster took 183 core-hours.
+
+None of 3 million deployments was unserved. An audit of one generator's record against all receipts was clean, in 95 s. **The p50 of each ten seconds was 650 to 790 ms and the p99 945 to 1,305, so the target is narrowly missed.** Hosts stole 2% from the median machine, and about half from the worst.
+
+`execute` is the limit. It took 64% of a core at the median and nearly 90% on the slowest, and about 50 validators trailed. The loop took 45%, assistants 34, checks 25, the bulk worker 17 and the collector 10. The wait was 50 ms at the door, 35 in the lane, 410 in ordering, 65 in running and 160 in certifying.
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal%
+      0   3294      0    495   2465  295 15/16 205/301 19/35 2/58
+     10   8129      0    545   1030  291 19/23 168/309 31/56 2/53
+     20  12646      0    795   1495  283 14/18 215/314 49/68 2/55
+     30  16701      0    685   1065  284 16/18 207/314 59/79 2/57
+     40  19906      0    690   1230  258 19/26 223/320 61/82 2/56
+     50  19867      0    790   1305  244 19/23 222/317 66/85 2/53
+     60  19822      0    730   1125  239 19/38 216/305 64/85 1/49
+     70  20266      0    700   1095  246 19/22 208/294 64/86 2/50
+     80  19899      0    700   1055  251 19/23 211/288 65/88 2/49
+     90  20090      0    690   1040  252 19/21 209/297 63/87 2/54
+    100  19828      0    715   1190  254 19/22 212/305 67/87 2/53
+    110  19909      0    720   1120  254 18/22 210/304 63/86 2/52
+    120  20065      0    755   1260  254 18/20 219/316 65/85 2/53
+    130  20238      0    665   1075  252 19/22 201/309 62/87 2/55
+    140  19872      0    650    990  253 19/21 198/305 64/89 3/51
+    150  20154      0    685   1065  254 19/22 207/300 67/87 2/55
+    160  19982      0    650    945  259 19/25 208/304 61/91 2/61

@@ -1,4 +1,4 @@
-# When a third fail at full load, one slow survivor can stop receipts for 20 s
+# When a third fail at full load, the slowest survivor sets the rate
 
 - Ids: none
 - Status: open
@@ -10,4 +10,4 @@
 
 **Cause.** Every survivor's vote was needed. One had begun to fetch a snapshot seconds before the kill, and 21 MiB took it 19 s. Afterwards the slowest machine set the rate.
 
-**Since then.** [Leaps were slow](../leaps.md#why-those-fetches-were-slow) because they came from far servers, behind old receipts. That is mended, and a validator that has lately leapt keeps its ledger while it is near the present. On one machine the silence is 2 to 3 s. This stays open until real machines show the same.
+**Since then.** [Leaps were slow](../leaps.md#why-those-fetches-were-slow) because they came from far servers, behind old receipts. That is mended, and a validator that has lately leapt keeps its ledger while it is near the present. On one machine the silence is 2 to 3 s. In one run on 300, on calmer hosts, it was 0.25 s. But one starved host still held the network to about 7,500 a second, and the rest of the load was shed.

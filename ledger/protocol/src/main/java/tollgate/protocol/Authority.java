@@ -50,6 +50,7 @@ public final class Authority {
         lack =
             next.follow(owners)
                 ? lackBehind(name, next.newcomers(), intent, replaced)
+                    .or(() -> Circles.lackIn(next, replaced))
                 : Optional.of("its owners are not those that this would replace");
       }
       if (lack.isPresent()) {
