@@ -87,6 +87,7 @@
 - [Keeping each cut for as long as its receipts](keeping-cuts.md)
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
+- [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [A forecast that resembles real machines, and what it chose](forecast-on-real-machines.md)
 - [One rule for admission](admission.md)

@@ -35,3 +35,5 @@ On four validators of one core at 80% of the limit (`load/return-at-80-percent`)
 **What remains** is that warm-up, and a longer absence on a core that is too slow for even one fetch in 60 s.
 
 [Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.
+
+**Seen before 0.8.0.** A model tester wiped one of four validators at about three quarters of their limit, on five shared cores. It was ready after 59 s in one run, and 90 s in another.
