@@ -73,3 +73,24 @@ Each came before one of the second three at 8,000: 60 s of plain contracts at 83
 | The worst region's | 459, 459, 469 | 476, 456, 462 |
 | µs | 493, 512, 517 | 547, 479, 491 |
 | Bytes written | 1,986, 1,979, 1,991 | 1,983, 1,970, 1,979 |
+
+## Costs that were not timed
+
+- Format (rules 7): a service's value over 960 bytes has its own record; agenda keys gain a byte; a timer's carried message gains 32 bytes.
+- Services' program cache: 2 MiB at one core (was 1), 5.3 MiB at eight; up to 36 times that decoded.
+- Records over 4 KiB count half a tick a byte more. Timers can take 3/32 of a cut more. A cut whose one call overran by half a cut gets 1 million ticks more, once.
+- Availability: `busy` past 10 million or more open ids at 1 GiB. Two ids are confused with a chance of 2^-95.
+- Some sources that 0.6.0 proved are refused: 3 of the ten trial contracts, each with a real trap, and sound ones whose guard of a payment the compiler cannot follow. Of 125 others, none that still proves changed its bytes.
+- Rules 7: a new kind of record for a kept label, which has no deposit until such labels fill a 64th of the capacity.
+- Rules 7: a call may be refused as `import-retired` while a late timer has yet to renew its service.
+- Protocol: a snapshot whose head passes 4 MiB can be served and fetched only by 0.7.0.
+- Protocol: a copied disk answers in a frame of its own. For 60 s after its relays fail, a voter gets extra copies of cuts.
+- Anyone can make a validator hold about 1 GiB more of cuts, which it reads at its next start.
+- A pause of 0.8 s in a validator that the quorum needs closes the doors. Large blocks wait for their lane's share of full cuts.
+- Reads without proofs make up to four times the requests at ten or more validators, and more rounds if their heights differ.
+- Up to 10 MiB of heap for what full cuts dropped. Large plain deployments wait for room on a nearly full ledger.
+- An archive syncs every 10 s. After its machine reboots, its sources keep up to 1 GiB more of cuts, with their receipts.
+- One sync for each fetched page of cuts. Validators prune no cuts in their first minute of running, unless the disk is short.
+- An archive with a gap is unready while a source that it names is silent. A validator may keep 1 GiB more of cuts.
+- Salvage checks up to 512 certificates of a damaged file, and then one in 32 heights.
+- A node's socket buffers are unpooled. An error's body has at most 256 KiB.

@@ -1,7 +1,7 @@
 # Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade
 
 - Ids: N60, N61, K51
-- Status: open
+- Status: unexplained
 - Found by: a model developer, on real validators
 - Test: [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java)
 - Exposed: networks under load, while many validators return
