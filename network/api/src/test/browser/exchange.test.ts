@@ -19,7 +19,7 @@ import { launchChromium } from "./chromium.js";
 import first from "./shipments.bindings.js";
 import second from "./shipments-2.bindings.js";
 
-const FAR = 4_000_000_000_000n;
+const TOMORROW = BigInt(Date.now() + 86_400_000);
 const USD = "dev:3/bank/dollar";
 const source = (name: string) => resolve(`examples/exchange/${name}.rho`);
 const user = (index: number) => SigningKey.development(index);
@@ -44,7 +44,7 @@ async function executed<T>(call: TypedCall<T>) {
 }
 
 function deployShipments(key: string, noticeMs: number): Promise<string> {
-  const terms = args(`money=${USD}`, "objectMs=1", `noticeMs=${noticeMs}`);
+  const terms = args(`money=${USD}`, "objectMs=1", "rulingMs=1", `noticeMs=${noticeMs}`);
   return send("deploy", source("shipments"), "--key", key, "--import", "members=dev:0", ...terms);
 }
 
@@ -68,9 +68,14 @@ await send("deploy", source("members"));
 await enrol("dev:1", "Shipper");
 await enrol("dev:2", "Carrier");
 await deployShipments("dev:0", 1000);
-await send("deploy", source("insurer"), "--key", "dev:4", ...args(`money=${USD}`));
 
 const name = { publisher: Purse.of(user(0)).address, label: "shipments" };
+const [, shipments] = /address +(tg1\w+)/.exec(await net.run("name", "dev:0", "shipments")) ?? [];
+const partners = args(`money=${USD}`, `shipments=${shipments ?? ""}`, "adjuster=dev:0");
+await send("deploy", source("insurer"), "--key", "dev:4", ...partners);
+await send("call", "dev:3", "bank", "issue", "--from", "dev:3", ...args("to=dev:4", "amount=4000"));
+const capital = args("pay=4000", `pay.asset=${USD}`);
+await send("call", "dev:4", "insurer", "fund", "--from", "dev:4", ...capital);
 const insurer = await net.client.published({
   publisher: Purse.of(user(4)).address,
   label: "insurer",
@@ -108,7 +113,7 @@ test("open escrows outlast an upgrade, and a change of their parties' keys", asy
   const old = await net.client.service(first, name);
   const tender = (pay: bigint) =>
     old.methods.tender(
-      { lane: "CHI-DAL", deliverBy: FAR, pay },
+      { lane: "CHI-DAL", deliverBy: TOMORROW, pay },
       { signers: [user(1)], assets: { pay: dollar } },
     );
   for (const pay of [4000n, 2000n, 1000n]) await executed(tender(pay));
@@ -119,7 +124,7 @@ test("open escrows outlast an upgrade, and a change of their parties' keys", asy
     net.client.service(second, name).catch(() => false as const),
   );
   await net.reach((await next.cells()).height);
-  const row = { lane: "CHI-DAL", shipper: addressOf(1), assignee: [], due: FAR, policy: [] };
+  const row = { lane: "CHI-DAL", shipper: addressOf(1), assignee: [], due: TOMORROW, policy: [] };
   const open = { ...row, state: "Accepted", carrier: [addressOf(2)], pay: 4000n };
   assert.deepEqual((await next.tables.loads.get(1n)).value, open);
 
@@ -135,7 +140,7 @@ test("open escrows outlast an upgrade, and a change of their parties' keys", asy
   // A client that was started before the upgrade still calls. The driver may only deliver.
   const carrier = Account.first(user(2));
   const allowed = carrier.allowing(user(6), {
-    untilMs: Number(FAR),
+    untilMs: Number(TOMORROW),
     periodMs: 86_400_000,
     allowances: [{ asset: TOKEN, amount: 100_000n }],
     payees: [],
@@ -152,6 +157,7 @@ test("open escrows outlast an upgrade, and a change of their parties' keys", asy
   const rotated = shipper.withOwners([user(7)], 1);
   await net.submit(replaceOwners(net.network, shipper, rotated));
   await executed(next.methods.withdraw({ id: 2n }, { signers: [rotated] }));
+  await send("call", "dev:4", "insurer", "drawDown", "--from", "dev:4", ...args("amount=40"));
   assert.deepEqual([await dollarsOf(1), await dollarsOf(4)], [9000n - 4000n - 1000n - 40n, 40n]);
 
   const browser = await launchChromium();

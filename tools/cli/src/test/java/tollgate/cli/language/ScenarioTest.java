@@ -52,7 +52,7 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"keys", "market", "shipments"})
+  @CsvSource({"factoring", "insurer", "keys", "market", "shipments"})
   void theExchangePassesItsScenarios(String name) {
     Call call = Call.of("scenario", ROOT.resolve("examples/exchange/" + name + ".scenario"));
     assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
