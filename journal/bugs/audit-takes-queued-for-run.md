@@ -14,3 +14,5 @@
 **Without the fix.** The test's true history has violations.
 
 **A second kind.** An overloaded run reported 33 violations: bids that ran just after their auction's end, and the ends that paid them. They had been queued in time, and the end had waited, as promised. The check of services now judges a call by the time of its first receipt, and that run's record is clean.
+
+**A third.** After [a power cut](../power-cut-on-real-machines.md), one audit of eight said that an auction had not gone to its best bid. Its opening and four bids had been queued before its end, and ran in two cuts after it. The best of the four won, and the check of services agreed. The check of winners let no bid win after the first cut that was due. Both checks now take the time from `QueuedTimes`. Test: `LateClosesTest.noBidMayWinAfterTheCutThatWasDueUnlessQueuedInTime`.

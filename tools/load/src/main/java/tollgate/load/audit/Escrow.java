@@ -49,7 +49,10 @@ final class Escrow {
     this.contracts = contracts;
   }
 
-  void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
+  /**
+   * {@code finalMs} is the time of the deployment's first receipt, which may only have queued it.
+   */
+  void add(Receipt receipt, long finalMs, List<Amount> moneyDebits, List<Amount> moneyCredits) {
     Movements all = receipt.movements();
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
@@ -61,7 +64,9 @@ final class Escrow {
         long best = highestOffer();
         offers.removeIf(offer -> offer.amount().tokens() < best);
       }
-      moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
+      boolean heldTheDeadline = finalMs < dueMs && !wasAskedToClose && !isClosed();
+      long height = heldTheDeadline ? Math.min(receipt.height(), endedAtHeight) : receipt.height();
+      moneyDebits.forEach(debit -> offers.add(new Offer(debit, height)));
     }
     boolean isClose = receipt.program().equals(Example.CLOSE.program(contracts).hash());
     wasAskedToClose |=

@@ -28,6 +28,7 @@ final class EscrowCheck implements Check {
   private final Map<Name, Escrow> byName = new HashMap<>();
   private final ByDeployment<Escrow> byDeployment;
   private final ByDeployment<Boolean> refused;
+  private final QueuedTimes queued = new QueuedTimes();
 
   /** Those that should have closed by the last cut of the audit proper, and had not. */
   private final List<Escrow> ending = new ArrayList<>();
@@ -68,7 +69,11 @@ final class EscrowCheck implements Check {
   @Override
   public void onCut(Witness.Cut cut) {
     timeMs = cut.checkpoint().timeMs();
-    for (Receipt receipt : cut.outcomes()) {
+    for (Receipt receipt : cut.receipts()) {
+      long finalMs = queued.finalMsOf(receipt);
+      if (receipt.isQueued()) {
+        continue;
+      }
       if (receipt.refusal() != null) {
         refused.put(receipt.id(), true);
         continue;
@@ -80,6 +85,7 @@ final class EscrowCheck implements Check {
         boolean wasClosed = escrow.isClosed();
         escrow.add(
             receipt,
+            finalMs,
             isFollowUp ? List.of() : subject.money(receipt.movements().debits()),
             subject.money(receipt.movements().credits()));
         labels.onEnded(escrow.isClosed() && !wasClosed ? escrow.labels() : 0);

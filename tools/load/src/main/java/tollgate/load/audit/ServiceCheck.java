@@ -27,8 +27,7 @@ final class ServiceCheck implements Check {
   /** By the deployments that may yet have a follow-up. */
   private final Map<Hash, Followed> byDeployment = new HashMap<>();
 
-  /** When each call that has yet to run was queued. A service's end waits for those in time. */
-  private final Map<Hash, Long> queuedMs = new HashMap<>();
+  private final QueuedTimes queued = new QueuedTimes();
 
   private static final class Followed {
     final Hash opening;
@@ -53,19 +52,15 @@ final class ServiceCheck implements Check {
   @Override
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
-      if (receipt.isQueued()) {
-        queuedMs.put(receipt.id(), receipt.timeMs());
-        continue;
-      }
-      if (receipt.refusal() == null) {
+      long finalMs = queued.finalMsOf(receipt);
+      if (!receipt.isQueued() && receipt.refusal() == null) {
         Line.Sent sent = subject.sent(receipt.id());
-        take(receipt, sent == null ? null : sent.planned().action());
+        take(receipt, sent == null ? null : sent.planned().action(), finalMs);
       }
-      queuedMs.remove(receipt.id());
     }
   }
 
-  private void take(Receipt receipt, @Nullable Action action) {
+  private void take(Receipt receipt, @Nullable Action action, long finalMs) {
     boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
     List<Name> names = receipt.effects().names();
     if (!isFollowUp && action instanceof Action.Opening opening) {
@@ -101,7 +96,7 @@ final class ServiceCheck implements Check {
     if (receipt.status() == Receipt.Status.FAULTED) {
       findings.checked("aborts", 1);
     }
-    expect(isFollowUp ? allowsFollowUp(service, call) : allows(service, call), receipt);
+    expect(isFollowUp ? allowsFollowUp(service, call) : allows(service, call, finalMs), receipt);
   }
 
   private void open(Receipt receipt, Action.Opening opening) {
@@ -121,9 +116,8 @@ final class ServiceCheck implements Check {
     }
   }
 
-  private boolean allows(Followed service, ServiceModel.Call call) {
+  private boolean allows(Followed service, ServiceModel.Call call, long finalMs) {
     Receipt receipt = call.receipt();
-    long finalMs = queuedMs.getOrDefault(receipt.id(), receipt.timeMs());
     if (service.isClosed || finalMs >= service.endMs) {
       return call.faulted("no-contract", _ -> true);
     }

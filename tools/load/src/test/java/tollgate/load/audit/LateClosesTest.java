@@ -45,12 +45,14 @@ class LateClosesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "1, false"})
-  void noBidMayWinAfterTheCutThatWasDue(int cutsLate, boolean mayWin) {
+  @CsvSource({"0, 0, true", "1, 0, false", "1, 1, true"})
+  void noBidMayWinAfterTheCutThatWasDueUnlessQueuedInTime(
+      int cutsLate, int msEarly, boolean mayWin) {
     Receipt due = with(AuditTest.executed(Action.Bid.class), "timeMs", DUE_MS);
-    auction.add(due, List.of(), List.of());
+    auction.add(due, DUE_MS, List.of(), List.of());
     auction.add(
         with(due, "height", due.height() + cutsLate),
+        DUE_MS - msEarly,
         List.of(new Amount(STRANGER, 9)),
         List.of(new Amount(SELLER, 9)));
     assertThat(auction.paidRightfulWinner(SELLER, 1)).isEqualTo(mayWin);
@@ -69,9 +71,10 @@ class LateClosesTest {
   void onlyTheSellersCloseExcusesARefusal() {
     Receipt close = with(AuditTest.executed(Action.Close.class), "effects", Effects.NONE);
     var byStranger = new Movements(List.of(new Amount(STRANGER, 1)), List.of(), 1);
-    auction.add(with(close, "movements", byStranger), List.of(), List.of());
+    auction.add(with(close, "movements", byStranger), close.timeMs(), List.of(), List.of());
     assertThat(auction.mayHaveRetired()).isFalse();
-    auction.add(with(close, "movements", OPENING.movements()), List.of(), List.of());
+    auction.add(
+        with(close, "movements", OPENING.movements()), close.timeMs(), List.of(), List.of());
     assertThat(auction.mayHaveRetired()).isTrue();
   }
 
