@@ -82,6 +82,26 @@ tests:
           - { labels: '{alertname="TollgateValidatorsOut"}', value: 1 }
           - { labels: '{alertname="TollgateNotServing"}', value: 1 }
 
+  - name: all vote, but one cannot keep up
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_ready{instance="a"}', values: 1x20 }
+      - { series: 'tollgate_ready{instance="b"}', values: 1x20 }
+      - { series: 'tollgate_ready{instance="c"}', values: 1x20 }
+      - { series: 'tollgate_validators_out_max{instance="a"}', values: 1x20 }
+      - { series: 'tollgate_validators_out{instance="a"}', values: 0x20 }
+      - { series: 'tollgate_validators_spare{instance="a"}', values: 0x20 }
+      - { series: 'tollgate_validators_spare{instance="b"}', values: 1x10 0x10 }
+      - { series: 'tollgate_validators_spare{instance="c"}', values: 1x10 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TollgateNoSpareAtThisLoad"}', value: 1 }
+
   - name: everything else goes wrong
     interval: 1m
     input_series:

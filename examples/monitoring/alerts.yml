@@ -22,6 +22,14 @@ groups:
         annotations:
           summary: One more validator out stalls the network. Take none down.
 
+      # Each node has its own count. The median leaves out one that is cut off from some.
+      - alert: TollgateNoSpareAtThisLoad
+        expr: quantile(0.5, tollgate_validators_spare and tollgate_ready == 1) <= 0 and max(tollgate_validators_out_max) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: One more validator out stalls the network, or slows it to a slow one's speed. Give the slow ones more cores.
+
       - alert: TollgateValidatorsOut
         expr: min(tollgate_validators_out) > 0
         for: 10m

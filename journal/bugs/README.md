@@ -723,7 +723,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Restored disks fork with no reboot, if the boot id is hidden](hidden-boot-id-lets-restore-fork.md) | `hidden-boot-id-lets-restore-fork` | [`SharedVoteTraceTest`](../../network/node/src/test/java/tollgate/node/host/SharedVoteTraceTest.java) |
 | [A command that is stopped may pay, and does not say how to go on](stopped-transfer-says-nothing.md) | `stopped-transfer-says-nothing` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
 | [A call behind a balancer misses the service that was just deployed](call-after-deploy-finds-no-service.md) | `call-after-deploy-finds-no-service` | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
-| [SIGUSR1 kills a validator, and its log says nothing](usr1-kills-without-a-word.md) | `usr1-kills-without-a-word` | none |
+| [SIGUSR1 kills a validator, and its log says nothing](usr1-kills-without-a-word.md) | `usr1-kills-without-a-word` | `./tollgate test release` |
 | [One bad row of 1,000 is not named](bad-row-is-not-named.md) | `bad-row-is-not-named` | [`TypedArgumentsTest`](../../tools/cli/src/test/java/tollgate/cli/language/TypedArgumentsTest.java) |
 | [A bare IPv6 host is refused with a false reason](bare-ipv6-host-refused.md) | `bare-ipv6-host-refused` | [`AddressComplaintsTest`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java) |
 | [TypeScript refuses bytes from another realm](bytes-of-another-realm-refused.md) | `bytes-of-another-realm-refused` | [`shapes.test.ts`](../../clients/typescript/test/shapes.test.ts) |
