@@ -15,6 +15,6 @@ An account that cannot close stays: the heir or the service is frozen, or its de
 
 **Other options.** Keeping the service until its accounts are empty would let anyone hold its deposit, with a frozen asset of their own. Paying at the thaw needs an index from heirs to estates, which no one has paid for.
 
-**Money that comes home later.** A tester had another service hold 700 tokens in the ended one's name. They came home after it had gone, and stayed. Now such an estate is listed in `OpenEstates`, and any change to one of its accounts, by a service or by plain code, gives that account a turn. Polling would have cost unpaid turns for as long as a stranger liked. While tokens are owed, one unit of the publisher's deposit stays, to open the heir's purse. An heir that has ended is passed over for its own heir. `EstatesTest` holds this.
+**Money that comes home later.** A tester had another service hold 700 tokens in the ended one's name. They came home after it had gone, and stayed. Now such an estate is listed in `OpenEstates`, and any change to one of its accounts, by a service or by plain code, gives that account a turn. Polling would have cost unpaid turns for as long as a stranger liked. The heir's purse [opens with no deposit](heirs-purse-goes-between-parts.md). An heir that has ended is passed over for its own heir. `EstatesTest` holds this.
 
-**What remains.** A new payment to an estate that is no longer listed waits for `estate(address, heir)`. Noticing it would cost every new purse a lookup. So does money for an heir who has no purse and whose one kept deposit was used before.
+**What remains.** A new payment to an estate that is no longer listed waits for `estate(address, heir)`. Noticing it would cost every new purse a lookup.

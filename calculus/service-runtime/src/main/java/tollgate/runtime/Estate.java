@@ -65,6 +65,16 @@ record Estate(Hash address, Hash service, Hash heir) {
     return payee;
   }
 
+  /**
+   * The heir's purse may go between any two payments, so no deposit would last. It is opened with
+   * none: an estate has only one heir, and that purse counts as one of the genesis does.
+   */
+  Result payTokens(ServiceCut cut) {
+    Transaction paying = new Transaction(cut, service, Hash.ZERO, Cost.ZERO);
+    paying.accounts.credit(payee(cut), paying.accounts.collect(Stack.TOKEN, address));
+    return paying.finish(Progress.Phase.LATER);
+  }
+
   /** Pays the heir from one account, if it can. */
   Optional<Result> settle(ServiceCut cut, Hash asset) {
     Hash payee = payee(cut);

@@ -41,7 +41,6 @@ final class Recount {
           .ifPresent(found -> found.deposits().forEach(it -> add(it.depositor(), 0, it.units())));
       assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
-    services.estates.forEachDepositor(it -> add(it, 0, Prices.HOME_ROOM));
     assets.check();
     return new Census(
         held,

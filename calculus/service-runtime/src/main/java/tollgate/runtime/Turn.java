@@ -238,7 +238,9 @@ final class Turn {
   private Result leave(Estate estate) {
     boolean keepsLabel = KeptLabel.isKept(cut, charter);
     long units = charter.units() - (keepsLabel ? KeptLabel.keep(cut.services, charter) : 0);
-    units -= cut.has(Estate.TAKES_EVERY_ASSET) ? keep(estate) : 0;
+    if (cut.has(Estate.TAKES_EVERY_ASSET)) {
+      keep(estate);
+    }
     Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
     Hash payee = estate.payee(cut);
     transaction.payHeir(Stack.TOKEN, charter.address(), payee);
@@ -252,19 +254,16 @@ final class Turn {
     return transaction.finish(Progress.Phase.LATER);
   }
 
-  /** Stores the estate, and returns the units of the service's deposit that stay with it. */
-  private long keep(Estate estate) {
+  /** Stores the estate, and lists it if money may yet come home to it. */
+  private void keep(Estate estate) {
     Hash address = estate.address();
     estate.store(cut.services.records);
     cut.count(Prices.rowTicks(0));
-    if (cut.isOwedTokens(address)) {
-      cut.services.estates.add(address, charter.payer(), cut.timeMs);
-      return Prices.HOME_ROOM;
-    }
-    if (cut.paidAssetsByTurns.contains(address) || estate.nextAsset(cut, Hash.ZERO) != null) {
+    if (cut.isOwedTokens(address)
+        || cut.paidAssetsByTurns.contains(address)
+        || estate.nextAsset(cut, Hash.ZERO) != null) {
       cut.services.estates.add(address, cut.timeMs);
     }
-    return 0;
   }
 
   /** A transaction with fuel and room that the service has held for it. */

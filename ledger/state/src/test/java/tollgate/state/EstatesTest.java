@@ -12,6 +12,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
+import tollgate.protocol.Purse;
 import tollgate.state.ServiceStory.Published;
 
 /** Money that comes home to a service after it has gone reaches its heir, unasked. */
@@ -53,6 +54,48 @@ class EstatesTest {
     exchange.runOut();
     assertThat(exchange.ledger.balance(heir)).isEqualTo(before + 70);
     assertThat(exchange.ledger.balance(stall)).isZero();
+  }
+
+  @Test
+  void anHeirWhosePurseGoesAfterEachPartGetsTheNext() {
+    Purse heir = Exchange.wallet(3);
+    story.run(exchange.transfer(3, 4, MONEY));
+    Hash stall = serviceEndingAt(2_000_000, "stall", heir.address());
+    Published keeper = story.deploy("keeper", KEEPER.formatted("token"));
+    for (int part = 1; part <= 3; part++) {
+      story.call(1, keep(part, "draw(wallet, 30)", stall), keeper);
+    }
+    passTo(2_500_000);
+
+    for (int part = 1; part <= 3; part++) {
+      story.call(1, "keeper.drop(%d)".formatted(part), keeper);
+      exchange.cut();
+      assertThat(exchange.money(3)).as("part %d", part).isEqualTo(30);
+      story.run(exchange.transfer(3, 4, 30));
+    }
+    assertThat(exchange.ledger.balance(stall)).isZero();
+  }
+
+  @Test
+  void andOfAnAssetWhoseAccountGoesItGetsAllWithTheLast() {
+    Hash heir = Exchange.wallet(3).address();
+    Hash stall = serviceEndingAt(2_000_000, "stall", heir);
+    Hash usd = story.name("usd", AssetsTest.dollarOf(bank));
+    Published keeper = story.deploy("keeper", KEEPER.formatted("usd"));
+    story.call(3, "bank.issue(wallet, 1)", bank);
+    story.call(1, "bank.issue(wallet, 90)", bank);
+    for (int part = 1; part <= 3; part++) {
+      story.call(1, keep(part, "draw<usd>(wallet, 30)", stall), keeper);
+    }
+    passTo(2_500_000);
+    story.call(1, "keeper.drop(1)", keeper);
+    exchange.cut();
+    story.call(3, "deposit(draw<usd>(wallet, 31), %s)".formatted(text(STRANGER)));
+    assertThat(exchange.ledger.accounts(heir, Hash.ZERO, 1)).isEmpty();
+
+    story.call(1, "keeper.drop(2)", keeper);
+    exchange.runOut();
+    assertThat(exchange.ledger.account(usd, heir).balance()).isEqualTo(60);
   }
 
   @Test
