@@ -28,7 +28,24 @@ At first an owner was a bare key, and [a replaced one still spent elsewhere](bug
 | Make the owner one more signer of the intent | No new format, but `isJoint` and the programs that read their signers would see a stranger |
 | Name the owner's own approvers in a clause | Chosen. The check still reads only records that the intent names |
 
-A seat counts only for those named before it, so one pass settles it and no circle can vouch for itself. A new owner cannot join through the account that it joins. At first only the command refused to drop the last owner that has a key, and a model tester locked two accounts through the library. The ledger now refuses it, looking through up to 32 accounts. [Two changes in one cut](bugs/losses-that-remain.md) can still close a circle.
+A seat counts only for those named before it, so one pass settles it and no circle can vouch for itself. A new owner cannot join through the account that it joins.
+
+## Circles
+
+At first only the command refused to drop the last owner that has a key, and a model tester locked two accounts through the library. Then the ledger searched the state before the cut, and [two changes in one cut](bugs/owners-close-a-circle.md) still closed a circle.
+
+Suppose that keys can sign for every account, and for one account's next owners without that account. Then they can for every account after the change: whoever rested on the old owners now rests on the new. So it is enough to judge changes one at a time, as long as a search that gives up says no.
+
+| Option | Verdict |
+|---|---|
+| Let one change run in each cut | Strangers could keep a stolen key from being revoked |
+| Delay a change whose search meets another change of its cut | It keeps the search before the cut, but an owner who changes in every cut holds the firm up |
+| Have enough of the next owners sign, and search nothing | An owner could no longer leave alone, and two handovers in one cut still close a circle |
+| Search when the change runs | Chosen. Each read counts toward the cut's time, where the earlier search was free |
+
+Each owner has its own 32 look-ups, or one could block the others' changes with a long chain. A change that drops no owner and raises no threshold searches nothing, so nothing can block revoking a limited key or cancelling a recovery.
+
+An owner's own change can leave a firm needing more than a deployment's 16 seats or signatures, and no index leads from it to the firm. That locks nothing for good: the same keys can take over the accounts from the bottom up, as the test does with a chain of 40.
 
 ## Cost
 

@@ -219,6 +219,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [`deploy` refused a total that fell by exactly what was paid out](exact-payout-refused.md) | none | [`LocksTest.anAmountThatIsWrittenTwiceIsStillWhatWasPaidOut`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [A stranger ended a standing payment by filling the ledger](full-ledger-ends-a-standing-payment.md) | `full-ledger-ends-a-standing-payment` | [`FullLedgerTimersTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTimersTest.java) |
+| [An heir who spent the first part of a late inheritance did not get the rest](heirs-purse-goes-between-parts.md) | none | [`EstatesTest.anHeirWhosePurseGoesAfterEachPartGetsTheNext`](../../ledger/state/src/test/java/tollgate/state/EstatesTest.java) |
 | [While liars keep the queue long, a large honest block may never fit a cut](large-blocks-starve-behind-a-queue.md) | none | [`UnrunTest.aLaneThatOwesNothingGetsALargeBlockInWhileOthersKeepThePoolFull`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
 | [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [The audit takes a queued receipt for a run](audit-takes-queued-for-run.md) | none | [`ServicesAuditTest.aReceiptThatOnlySaysQueuedIsNoPartOfTheRun`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
@@ -365,6 +366,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A member that trails through two quick handovers fetches a snapshot](left-behind-at-two-handovers.md) | none | [`LeftBehindTest.itKeepsItsLedgerThroughTwoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [A lying server can hold up a leap for 18 s, and send more than was asked](liar-stalls-a-leap.md) | none | [`LeapFetchTest`](../../network/validator/src/test/java/tollgate/validator/leap/LeapFetchTest.java), [`LeapsTest.silentServersDoNotKeepANeededValidatorFromRunning`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [A split of a negative amount passed for one that fits](negative-split-fits.md) | `negative-split-fits` | [`ShortfallsTest.aShortfallNeverPassesForAPayment`](../../calculus/prover/src/test/java/tollgate/prover/ShortfallsTest.java) |
+| [Accounts could come to own only each other, and were locked](owners-close-a-circle.md) | none | [`OwnerCirclesTest`](../../ledger/state/src/test/java/tollgate/state/OwnerCirclesTest.java) |
 | [A timer's `else return` told its caller nothing](timer-else-still-lost.md) | `timer-else-still-lost` | [`TimerElseTest.norMayItReturnEarlyToACallerThatGoesOn`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |

@@ -9,8 +9,6 @@
 | What | Meanwhile |
 |---|---|
 | A plain call that loops for long, and then sends on an open name such as `@"confirm"`, can lose to a deadline that it was accepted before. The merge looks only at imports | Import the name, or send first |
-| Two accounts that each drop their last other owner in the same cut own only each other, and are locked | Change one at a time |
 | A purse that 0.7.0 bound to a program with imports takes any pins. [No rule that we found](../ceilings-and-bound-purses.md) stops a thief without locking honest owners out | Empty it |
 | A stored service whose `endAt` moves its end before a timer drops that timer | Deploy it again |
-| An heir with no purse, who spends the first part of a late inheritance, does not get the rest by itself | `estate(address, heir)` |
 | In a full ledger, a call that writes an old row of a table that has gained columns can abort. Timers and ends still run | Call again once there is room |

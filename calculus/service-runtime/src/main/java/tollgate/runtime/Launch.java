@@ -72,7 +72,7 @@ final class Launch {
     transaction.moveTo(instance.program().hash(), direct.entry().at());
     transaction.step(instance.unwrapSteps());
     if (call.keys() instanceof KeyEffect.Change change) {
-      SignerRecords.replace(transaction, change.next());
+      SignerRecords.replace(transaction, change);
     } else if (call.keys() instanceof KeyEffect.Proposal proposal) {
       SignerRecords.propose(transaction, proposal.next());
     }

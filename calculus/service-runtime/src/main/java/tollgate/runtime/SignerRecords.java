@@ -16,10 +16,15 @@ import tollgate.runtime.storage.Records;
 final class SignerRecords {
   private SignerRecords() {}
 
-  static void replace(Transaction transaction, SignerRecord next) {
+  static void replace(Transaction transaction, KeyEffect.Change change) {
+    SignerRecord next = change.next();
     Records records = transaction.cut.services.records;
     Hash key = SignerRecord.keyOf(next.address());
     SignerRecord present = before(transaction, next);
+    Optional<String> objection = change.guard().objection(it -> read(transaction.cut, it));
+    if (objection.isPresent()) {
+      throw new Fault(Fault.Reason.NO_RIGHT, objection.get());
+    }
     SignerRecord written = present == null ? next : next.after(present);
     long growth = written.units() - (present == null ? 0 : present.units());
     if (growth > 0) {
@@ -42,13 +47,18 @@ final class SignerRecords {
    * The version that this one follows. Of two changes of one version in a cut, the second faults.
    */
   private static @Nullable SignerRecord before(Transaction transaction, SignerRecord next) {
-    byte[] stored = transaction.cut.services.records.get(SignerRecord.keyOf(next.address()));
-    SignerRecord present = stored == null ? null : SignerRecord.of(stored);
+    SignerRecord present = read(transaction.cut, next.address()).orElse(null);
     if (next.version() != (present == null ? 1 : present.version() + 1)) {
       throw new Fault(Fault.Reason.NO_RIGHT, "the account's owners have just been replaced");
     }
-    transaction.cut.count(2 * Prices.rowTicks(0));
+    transaction.cut.count(Prices.rowTicks(0));
     return present;
+  }
+
+  private static Optional<SignerRecord> read(ServiceCut cut, Hash address) {
+    cut.count(Prices.rowTicks(0));
+    return Optional.ofNullable(cut.services.records.get(SignerRecord.keyOf(address)))
+        .map(SignerRecord::of);
   }
 
   private static void enrol(Records records, Hash address) {

@@ -50,7 +50,6 @@ public final class Authority {
         lack =
             next.follow(owners)
                 ? lackBehind(name, next.newcomers(), intent, replaced)
-                    .or(() -> Circles.lackIn(next, replaced))
                 : Optional.of("its owners are not those that this would replace");
       }
       if (lack.isPresent()) {

@@ -70,12 +70,22 @@ public record Owners(
     return Decoder.whole(record.owners().array(), Owners::decode);
   }
 
+  /** Without its limited keys and guardians, which may take far longer to read. */
+  public static Owners bareIn(SignerRecord record) {
+    return decodeBare(new Decoder(record.owners().array()));
+  }
+
+  private static Owners decodeBare(Decoder in) {
+    return new Owners(PublicKey.decode(in), in.nat(), in.natUpTo(KEYS_MAX), Owner.decodeAll(in));
+  }
+
   public static Owners decode(Decoder in) {
+    Owners bare = decodeBare(in);
     return new Owners(
-        PublicKey.decode(in),
-        in.nat(),
-        in.natUpTo(KEYS_MAX),
-        Owner.decodeAll(in),
+        bare.name,
+        bare.version,
+        bare.threshold,
+        bare.keys,
         in.list(LIMITED_MAX, LimitedKey::decode),
         in.bool() ? Optional.of(Guardians.decode(in)) : Optional.empty());
   }

@@ -19,6 +19,7 @@ import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
+import tollgate.protocol.Circles;
 import tollgate.protocol.Import;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
@@ -89,8 +90,14 @@ record Candidate(
       return ready.with(new KeyEffect.Proposal(change.orElseThrow().toRecord(call.payer())));
     }
     if (change.isPresent()) {
+      Owners next = change.get();
       return ready.with(
-          new KeyEffect.Change(change.get().toRecord(call.payer()), change.get().addedUnitsMax()));
+          new KeyEffect.Change(
+              next.toRecord(call.payer()),
+              next.addedUnitsMax(),
+              records ->
+                  Circles.lackIn(
+                      next, it -> records.apply(Purse.of(it).address()).map(Owners::bareIn))));
     }
     return call.intent().isLimited() ? ready.with(Allowances.useBy(call)) : ready;
   }

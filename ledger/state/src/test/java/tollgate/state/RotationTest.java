@@ -9,10 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +26,6 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.Budget;
 import tollgate.machine.edition.Edition;
-import tollgate.protocol.Authority;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -137,28 +134,6 @@ class RotationTest {
             payment(to(FIRST, 1, 10).keys()),
             new Seat(ann.name(), List.of(new Owner(FIRST.name(), 1))));
     assertThat(dropped(exchange.cut(round))).containsExactly(Dropped.Reason.UNAUTHORIZED);
-  }
-
-  @Test
-  void theLastOwnerWithAKeyCannotLeave() {
-    Owners both = to(FIRST, 1, 10, 11);
-    exchange.cut(change(FIRST.keys(), both));
-    List<Owner> byEleven = List.of(both.find(key(11).publicKey()).orElseThrow());
-    Owners cy = Owners.first(key(10).publicKey());
-    Function<Hash, Optional<Owners>> handedOver =
-        address ->
-            Optional.ofNullable(
-                Map.of(both.address(), both, cy.address(), to(cy, 1, USER)).get(address));
-    Function<Owners, Optional<String>> lackOf =
-        next -> {
-          Authorized signed = change(byEleven, next).authorized();
-          return Authority.lackIn(
-              signed.deployment().intent(), signed.parties(), 0, handedOver, _ -> Optional.empty());
-        };
-
-    assertThat(lackOf.apply(to(both, 1, 10))).get().asString().contains("no key could sign");
-    assertThat(lackOf.apply(to(both, 2, 10, 11))).isPresent();
-    assertThat(lackOf.apply(to(both, 1, 10, 11))).isEmpty();
   }
 
   private void replaceFirstKey(int user, Owners next) {

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tollgate.cli.Failure;
+import tollgate.client.Client;
 import tollgate.client.Signatory;
 import tollgate.client.ValidatorApi;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Circles;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
@@ -30,26 +32,26 @@ final class Ownership {
 
   /** Absent unless they have been replaced. */
   Optional<Owners> of(PublicKey name) throws IOException {
-    Optional<Owners> owners = known.get(name);
-    if (owners == null) {
-      var client = target.session().client();
-      owners =
-          Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
-              ? Optional.empty()
-              : Session.await(client.owners(Purse.of(name).address(), 0)).owners();
-      known.put(name, owners);
-    }
-    return owners;
+    return of(name, target.session().client());
+  }
+
+  private Optional<Owners> of(PublicKey name, Client client) {
+    return known.computeIfAbsent(
+        name,
+        _ ->
+            Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
+                ? Optional.empty()
+                : Session.await(client.owners(Purse.of(name).address(), 0)).owners());
   }
 
   /** An account's next owners, with those of their keys that some files hold. */
   Signatory succeeding(Owners next, List<String> atHand) throws IOException {
-    Signatory successor = followed(Signatory.of(next, References.signatories(atHand)));
-    if (!canSign(successor, List.of())) {
-      throw Failure.usage(
-          "those owners are themselves owned by this account, so no one could sign for it");
+    Client client = target.session().client();
+    Optional<String> lack = Circles.lackIn(next, it -> of(it, client));
+    if (lack.isPresent()) {
+      throw Failure.usage(lack.get());
     }
-    return successor;
+    return followed(Signatory.of(next, References.signatories(atHand)));
   }
 
   /** The same account, with the present owners behind each of its replaced keys. */
@@ -74,15 +76,5 @@ final class Ownership {
       }
     }
     return Signatory.of(owners, parts);
-  }
-
-  /** Whether enough of a {@link #followed} account's owners lead to keys, and not back to it. */
-  private static boolean canSign(Signatory account, List<PublicKey> above) {
-    List<PublicKey> path = new ArrayList<>(above);
-    path.add(account.name());
-    long lost =
-        account.owners().keys().stream().filter(it -> above.contains(it.key())).count()
-            + account.accounts().stream().filter(it -> !canSign(it, path)).count();
-    return account.owners().keys().size() - lost >= account.owners().threshold();
   }
 }

@@ -68,7 +68,7 @@ class AccountsTest {
     desk.awaitLaggards();
     assertThat(
             desk.run("account owners --from dev:31 --owner shop.account --save no.account").err())
-        .contains("no one could sign");
+        .contains("no key could sign");
     must("account owners --from dev:31 --owner dev:32 --save keeper.account");
     desk.awaitLaggards();
     assertThat(desk.run("transfer 1 --to dev:1 --json --from shop.account").out())
