@@ -2,6 +2,7 @@ package tollgate.prover;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -40,7 +41,19 @@ public final class Inspection {
   /** Empty unless it is a service. Only the columns' names are from its source. */
   public static Optional<Outline> outline(VerifiedProgram program) {
     return Optional.ofNullable(program.program().service())
-        .map(service -> DeepStack.call(() -> Outline.of(service, program.program().source())));
+        .map(service -> outline(service, program.program().source()));
+  }
+
+  /** With the names that a source gives, which may be empty. */
+  public static Outline outline(Service service, String source) {
+    return DeepStack.call(() -> Outline.of(service, source));
+  }
+
+  /** One of the parameters of a service or a block, with the names that its source gives. */
+  public static Outline.Named parameter(Program program, int index) {
+    String name = program.header().parameters().get(index).name();
+    Type type = Objects.requireNonNull(program.direct()).parameters().get(index);
+    return DeepStack.call(() -> Outline.parameterOf(name, type, program.source()));
   }
 
   /** What a program returns, with the names that its source and its imports give to columns. */

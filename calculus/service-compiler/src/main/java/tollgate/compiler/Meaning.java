@@ -25,6 +25,8 @@ public sealed interface Meaning {
    * @param path as this source names it: {@code State}, or {@code lib.State}
    */
   record Enumeration(String path, List<String> members) implements Meaning {
+    private static final String APART = "of_";
+
     String name() {
       return path.substring(path.lastIndexOf('.') + 1);
     }
@@ -35,7 +37,12 @@ public sealed interface Meaning {
 
     /** Under a path that no other enumeration has. */
     Enumeration apart() {
-      return new Enumeration(name(), members).from("of_" + Hash.ofText(members.toString()));
+      return new Enumeration(name(), members).from(APART + Hash.ofText(members.toString()));
+    }
+
+    /** A message about a source that has such paths, with only their names. */
+    public static String byNames(String message) {
+      return message.replaceAll(APART + "\\p{XDigit}{64}\\.", "");
     }
 
     String declaration() {

@@ -18,6 +18,11 @@ public record Outline(
     return shared.contains(name);
   }
 
+  /** One that it publishes. */
+  public Method method(String name) {
+    return methods.stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
+  }
+
   /**
    * A parameter, a cell, a column or a bare type.
    *
@@ -63,6 +68,11 @@ public record Outline(
       };
     }
 
+    /** Its type for a reader, with each enumeration's name. */
+    public String shown() {
+      return inSource().unnamed().toString();
+    }
+
     private SourceType inSource() {
       return new SourceType(
               type,
@@ -87,7 +97,7 @@ public record Outline(
     Globals written = ServiceCompiler.globalsIn(source);
     return new Outline(
         ServiceInterface.of(service, source).methods.values().stream()
-            .map(Outline::method)
+            .map(Outline::methodOf)
             .toList(),
         service.cells().stream().map(it -> cell(it, written.cells.get(it.name()))).toList(),
         service.tables().stream().map(it -> table(it, written.tables.get(it.name()))).toList(),
@@ -108,7 +118,7 @@ public record Outline(
         : namedLike(name, type, ServiceCompiler.globalsIn(source).parameters.get(name));
   }
 
-  private static Method method(MethodType method) {
+  private static Method methodOf(MethodType method) {
     List<String> names = method.signature().parameters().stream().map(Field::name).toList();
     return new Method(
         method.name(),
@@ -129,8 +139,7 @@ public record Outline(
   }
 
   private static Named namedLike(String name, Type type, @Nullable SourceType written) {
-    return named(
-        name, written != null && written.erased().equals(type) ? written : SourceType.of(type));
+    return named(name, SourceType.of(type, written));
   }
 
   private static Named named(String name, SourceType type) {

@@ -207,8 +207,9 @@ public final class ServiceCompiler {
     globals.pools.check(errors);
     earlier.forEach(it -> globals.methods.checkTimersOf(it, globalsIn(it.source()).methods));
     if (last != null) {
-      upgradability.requireNames(globalsIn(last.source()));
-      upgradability.requireStoredRows();
+      Globals written = globalsIn(last.source());
+      upgradability.requireNames(written);
+      upgradability.requireStoredRows(written);
       globals.refuseAmbiguousToken();
     }
     globals.methods.checkTimers();

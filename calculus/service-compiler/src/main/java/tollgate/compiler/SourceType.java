@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.ServiceLimits;
@@ -44,6 +45,11 @@ record SourceType(
         type.parts().stream().map(SourceType::of).toList());
   }
 
+  /** A program's type, with a source's names if that has the same type. */
+  static SourceType of(Type type, @Nullable SourceType written) {
+    return written != null && written.erased.equals(type) ? written : of(type);
+  }
+
   static SourceType tuple(List<String> names, List<SourceType> columns) {
     return new SourceType(
         Type.tuple(columns.stream().map(SourceType::erased).toList()), names, columns);
@@ -71,6 +77,11 @@ record SourceType(
     return is(Kind.TUPLE) && parts.size() > count
         ? tuple(names.subList(0, count), parts.subList(0, count))
         : this;
+  }
+
+  /** With its meanings, but no names of columns or assets. */
+  SourceType unnamed() {
+    return of(erased).withParts(parts.stream().map(SourceType::unnamed).toList()).meaning(meaning);
   }
 
   boolean isOption() {

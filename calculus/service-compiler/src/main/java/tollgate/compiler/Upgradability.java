@@ -93,7 +93,7 @@ final class Upgradability {
   }
 
   /** The rows that are stored keep their types, and have none of a table's new columns. */
-  void requireStoredRows() {
+  void requireStoredRows(Globals before) {
     for (Service.Table was : last == null ? List.<Service.Table>of() : last.tables()) {
       Globals.Table table = globals.tables.get(was.name());
       if (table == null) {
@@ -102,12 +102,16 @@ final class Upgradability {
       int width = was.value().parts().size();
       if (!table.key().erased().equals(was.key())
           || !table.row().firstColumns(width).erased().equals(was.value())) {
+        Globals.Table written = before.tables.getOrDefault(was.name(), table);
         globals.errors.report(
             Rejected.of(
                 "unfit-upgrade",
                 globals.placeOf(was.name()),
                 "the table `%s` must keep its type, %s -> %s"
-                    .formatted(was.name(), was.key(), was.value()),
+                    .formatted(
+                        was.name(),
+                        SourceType.of(was.key(), written.key()),
+                        SourceType.of(was.value(), written.row())),
                 "A row that is a tuple may gain last columns. For any other change, add a new table."));
         continue;
       }

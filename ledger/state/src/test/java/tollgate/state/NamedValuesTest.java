@@ -122,6 +122,21 @@ class NamedValuesTest {
         .contains("stands in the place of State");
   }
 
+  @Test
+  void aTableThatAnUpgradeChangesIsShownAsItWasWritten() {
+    String first =
+        """
+        ends never upgradable by owner after 1000 {
+          enum State { Open }
+          table jobs: Nat -> (State, Nat)
+        }
+        """;
+    Published jobs = story.deploy("jobs", first);
+
+    assertThat(((Unproved) story.successor(jobs, first.replace("Nat)", "Int)"))).message())
+        .endsWith("must keep its type, Nat -> (State, Nat)");
+  }
+
   private String outcome(int user, String body, Published... imports) {
     return outcomeOf(story.call(user, body, imports));
   }

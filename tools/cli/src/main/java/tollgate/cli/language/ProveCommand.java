@@ -75,7 +75,7 @@ final class ProveCommand implements Action {
     Map<String, String> parameters = new LinkedHashMap<>();
     header
         .parameters()
-        .forEach(it -> parameters.put(it.name(), Arguments.typeOf(program, parameters.size())));
+        .forEach(it -> parameters.put(it.name(), Arguments.of(program).typeOf(parameters.size())));
     Map<String, String> publishes = new LinkedHashMap<>();
     header
         .publications()
@@ -147,7 +147,7 @@ final class ProveCommand implements Action {
       values.add(
           text == null
               ? empty(program.program(), values.size())
-              : Arguments.parse(program.program(), values.size(), text, _ -> Hash.ZERO));
+              : Arguments.of(program.program()).parse(values.size(), text, _ -> Hash.ZERO));
     }
     if (!unused.isEmpty()) {
       throw Failure.usage(file + " has no parameter named " + unused.keySet());

@@ -178,10 +178,8 @@ final class RunCommand implements Action {
     }
     List<String> names = header.parameters().stream().map(Header.Parameter::name).toList();
     List<Data> values =
-        Arguments.parse(
-            proof.program().program(),
-            forFile("--arg ", arguments.given(), number, names),
-            references(sandbox));
+        Arguments.of(proof.program().program())
+            .parse(forFile("--arg ", arguments.given(), number, names), references(sandbox));
     waitFor(number, sandbox);
     Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
     cast.signers().forEach(key -> intent.signer(key.publicKey()));

@@ -2,6 +2,7 @@ package tollgate.cli.language;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -10,6 +11,7 @@ import tollgate.cli.Failure;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
@@ -25,20 +27,28 @@ public final class TypedArguments {
 
   private TypedArguments() {}
 
-  public static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
+  /** {@code declared} is the type with its source's names, which only a refusal needs. */
+  public static Data parse(
+      String name,
+      Type type,
+      Supplier<Outline.Named> declared,
+      String text,
+      Arguments.Addresses addresses)
       throws IOException {
     Data value =
         type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
     if (!type.admits(value)) {
+      Outline.Named named = declared.get();
       throw Failure.of(
           "bad-argument",
-          "--arg " + name + " does not fit its type, " + type + misfit(value, type, ""));
+          "--arg " + name + " does not fit its type, " + named.shown() + misfit(value, named, ""));
     }
     return value;
   }
 
   /** Which part of a value is the first that does not fit, and why, unless that is all of it. */
-  private static String misfit(Data value, Type type, String path) {
+  private static String misfit(Data value, Outline.Named named, String path) {
+    Type type = named.type();
     boolean isList = type.kind() == Kind.LIST && value instanceof Data.ListOf;
     boolean isTuple = type.kind() == Kind.TUPLE && value instanceof Data.Tuple;
     String subject = ": " + (path.isEmpty() ? "it" : path);
@@ -47,14 +57,16 @@ public final class TypedArguments {
       return subject + " has " + parts.size() + (isList ? " items" : " columns");
     }
     for (int i = 0; (isList || isTuple) && i < parts.size(); i++) {
-      Type part = isList ? type.item() : type.parts().get(i);
-      if (!part.admits(parts.get(i))) {
+      Outline.Named part = named.parts().get(isList ? 0 : i);
+      if (!part.type().admits(parts.get(i))) {
         String place = (isList ? "item " : "column ") + (i + 1);
         return misfit(parts.get(i), part, path.isEmpty() ? place : place + " of " + path);
       }
     }
     boolean isNegative = type.kind() == Kind.NAT && value instanceof Data.Int;
-    return path.isEmpty() ? "" : subject + (isNegative ? " is negative" : " is no " + type);
+    return path.isEmpty()
+        ? ""
+        : subject + (isNegative ? " is negative" : " is no " + named.shown());
   }
 
   /** The value need not fit the type. */

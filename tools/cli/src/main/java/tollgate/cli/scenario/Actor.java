@@ -150,17 +150,13 @@ final class Actor {
 
   private void call(Step.Call call) {
     Signature method = stage.method(call.service(), call.method());
+    Outline.Method named = stage.outline(call.service()).method(method.name());
     if (method.parameters().size() != call.arguments().size()) {
       throw new Unmet(
           call.method()
               + " takes "
-              + method.parameters().stream().map(it -> it.name() + ": " + it.type()).toList());
+              + named.parameters().stream().map(it -> it.name() + ": " + it.shown()).toList());
     }
-    Outline.Method named =
-        stage.outline(call.service()).methods().stream()
-            .filter(it -> it.name().equals(method.name()))
-            .findFirst()
-            .orElseThrow();
     List<Data> arguments = new ArrayList<>();
     for (Phrase argument : call.arguments()) {
       Outline.Named type = named.parameters().get(arguments.size()).counted();
@@ -232,12 +228,7 @@ final class Actor {
         throw new Unmet(deploy.file() + " needs `with " + parameter.name() + " = ...`");
       }
       Outline.Named type =
-          direct == null
-              ? null
-              : Outline.parameterOf(
-                  parameter.name(),
-                  direct.parameters().get(arguments.size()),
-                  proof.program().program().source());
+          direct == null ? null : Inspection.parameter(proof.program().program(), arguments.size());
       arguments.add(
           given == null ? LedgerParameter.LEFT_OUT : Expression.valueAs(stage, given, type).data());
     }

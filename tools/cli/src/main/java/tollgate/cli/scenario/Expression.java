@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.compiler.Meaning;
 import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
@@ -157,7 +158,9 @@ final class Expression {
               Inspection.result(
                   proof.program().program(), source, it -> stage.service(it).program().program()));
       case Unproved why ->
-          throw new Unmet(why.message() + (why.advice().isEmpty() ? "" : ". " + why.advice()));
+          throw new Unmet(
+              Meaning.Enumeration.byNames(
+                  why.message() + (why.advice().isEmpty() ? "" : ". " + why.advice())));
     };
   }
 

@@ -30,15 +30,16 @@ final class ArgumentOptions extends ArgumentTexts {
     given().putIfAbsent(name, text);
   }
 
-  void addTo(Draft draft, Program program, Recipients recipients, Target target)
+  void addTo(Draft draft, Arguments taken, Recipients recipients, Target target)
       throws IOException {
+    Program program = taken.program();
     Header header = program.header();
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
     for (String name : given.keySet()) {
       if (!declared.contains(name)
           && (program.direct() != null || !LedgerParameter.isNamed(name))) {
-        throw Failure.usage("there is no parameter " + name + ". " + list(program));
+        throw Failure.usage("there is no parameter " + name + ". " + list(taken));
       }
     }
     List<String> missing =
@@ -48,10 +49,9 @@ final class ArgumentOptions extends ArgumentTexts {
             .map(it -> "--arg " + it.name() + "=VALUE")
             .toList();
     if (!missing.isEmpty()) {
-      throw Failure.usage("give " + String.join(" ", missing) + ". " + list(program));
+      throw Failure.usage("give " + String.join(" ", missing) + ". " + list(taken));
     }
-    List<Data> values =
-        Arguments.parse(program, given, new AssetNames(target, recipients::address));
+    List<Data> values = taken.parse(given, new AssetNames(target, recipients::address));
     for (int i = 0; i < values.size(); i++) {
       draft.argument(declared.get(i), values.get(i));
     }
@@ -65,7 +65,8 @@ final class ArgumentOptions extends ArgumentTexts {
       String text = given().get(name);
       if (text != null) {
         values.put(
-            name, Arguments.parse(program, i, text, new AssetNames(target, References::address)));
+            name,
+            Arguments.of(program).parse(i, text, new AssetNames(target, References::address)));
       }
     }
     return values;
@@ -84,11 +85,11 @@ final class ArgumentOptions extends ArgumentTexts {
     }
   }
 
-  static String list(Program program) {
-    List<Header.Parameter> parameters = program.header().parameters();
+  static String list(Arguments taken) {
+    List<Header.Parameter> parameters = taken.program().header().parameters();
     List<String> each =
         IntStream.range(0, parameters.size())
-            .mapToObj(i -> parameters.get(i).name() + ": " + Arguments.typeOf(program, i))
+            .mapToObj(i -> parameters.get(i).name() + ": " + taken.typeOf(i))
             .toList();
     return "The program takes " + (each.isEmpty() ? "no arguments" : String.join(", ", each));
   }

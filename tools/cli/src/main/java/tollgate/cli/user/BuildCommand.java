@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.language.Arguments;
 import tollgate.kernel.Data;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
@@ -70,7 +71,11 @@ final class BuildCommand implements Action {
           json,
           String.join(
               "\n",
-              "Wrote " + out + ". " + ArgumentOptions.list(built.program().program()) + ".",
+              "Wrote "
+                  + out
+                  + ". "
+                  + ArgumentOptions.list(Arguments.of(built.program().program()))
+                  + ".",
               row("program", built.program().hash()),
               row("purses", String.join(", ", built.header().purses())),
               row("fuel", json.get("fuel") + ", and the unwrapping")));

@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
@@ -72,7 +73,8 @@ final class CallCommand implements Action {
       Program program = callee.program().program();
 
       Draft draft = signing.draft(callee.draft(target.network().domain()), party);
-      arguments.addTo(draft, program, signing.recipients, target);
+      Arguments taken = Arguments.ofCall(program, () -> LiveService.outline(found).method(method));
+      arguments.addTo(draft, taken, signing.recipients, target);
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), callee.program()).orThrow();
       PayableHex hex = new PayableHex(program, List.of(Optional.empty()));

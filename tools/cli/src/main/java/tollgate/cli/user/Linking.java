@@ -16,6 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.cli.Pairs;
+import tollgate.cli.language.Arguments;
 import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
 import tollgate.client.Published;
@@ -81,7 +82,7 @@ final class Linking {
 
   void addTo(Draft draft, BuiltProgram built, Target target, Hash caller, Recipients recipients)
       throws IOException {
-    arguments.addTo(draft, built.program().program(), recipients, target);
+    arguments.addTo(draft, Arguments.of(built.program().program()), recipients, target);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       Optional<Hash> given = References.pin(publishers.getOrDefault(label.name(), ""));

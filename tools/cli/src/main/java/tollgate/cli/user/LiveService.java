@@ -11,14 +11,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.client.Published;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Program;
-import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
-import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
+import tollgate.prover.Inspection;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 
@@ -43,6 +43,11 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
                 Failure.of(
                     "no-service",
                     "that is a plain contract, which has no methods, views, cells or tables"));
+  }
+
+  /** With the names in the source of the code that runs. */
+  static Outline outline(Published found) {
+    return Inspection.outline(declaredBy(found), found.running().orElseThrow().program().source());
   }
 
   ServiceAnswer ask(ServiceQuery query) {
@@ -99,7 +104,7 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
   }
 
   /** A row for each cell, table, method and view. */
-  static List<String> describe(Service service) {
+  static List<String> describe(Outline service) {
     List<String> rows = new ArrayList<>();
     service.cells().forEach(cell -> rows.add(row("cell", describe(cell))));
     service
@@ -107,20 +112,30 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
         .forEach(
             it ->
                 rows.add(
-                    row("table", Shown.name(it.name()) + ": " + it.key() + " -> " + it.value())));
-    service.published().forEach(it -> rows.add(row(it.isView() ? "view" : "method", describe(it))));
+                    row(
+                        "table",
+                        Shown.name(it.name())
+                            + ": "
+                            + typeOf(it.key())
+                            + " -> "
+                            + typeOf(it.row()))));
+    service.methods().forEach(it -> rows.add(row(it.isView() ? "view" : "method", describe(it))));
     return rows;
   }
 
-  static String describe(Signature method) {
+  static String describe(Outline.Method method) {
     return Shown.name(method.name())
         + method.parameters().stream()
             .map(LiveService::describe)
             .collect(Collectors.joining(", ", "(", ")"))
-        + (method.result().equals(Type.UNIT) ? "" : ": " + method.result());
+        + (method.result().type().equals(Type.UNIT) ? "" : ": " + typeOf(method.result()));
   }
 
-  private static String describe(Field field) {
-    return Shown.name(field.name()) + ": " + field.type();
+  private static String describe(Outline.Named field) {
+    return Shown.name(field.name()) + ": " + typeOf(field);
+  }
+
+  static String typeOf(Outline.Named named) {
+    return Shown.escaped(named.shown());
   }
 }

@@ -20,6 +20,7 @@ import tollgate.client.RowPage;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
@@ -67,7 +68,7 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
         LiveService.member("table", name, service.declared().tables(), Service.Table::name);
     Optional<Data> after =
         paging.place().map(it -> Decoder.whole(Bytes.fromHex(it).array(), Data::read));
-    var query = new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit);
+    var query = new ServiceQuery.Rows(name, fieldsOf(key, table), after, limit);
     RowPage page =
         Session.await(
             paging.read(
@@ -113,10 +114,13 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
             .orElse("its asset");
   }
 
-  private List<Data> fieldsOf(List<String> texts, Type key) throws IOException {
+  private List<Data> fieldsOf(List<String> texts, Service.Table table) throws IOException {
+    Type key = table.key();
     List<Type> types = key.kind() == Type.Kind.TUPLE ? key.parts() : List.of(key);
     if (texts.size() > types.size()) {
-      throw Failure.usage("give --key at most once for each field of " + key);
+      int place = service.declared().tables().indexOf(table);
+      Outline.Named named = LiveService.outline(service.found()).tables().get(place).key();
+      throw Failure.usage("give --key at most once for each field of " + LiveService.typeOf(named));
     }
     List<Data> fields = new ArrayList<>();
     for (String text : texts) {

@@ -13,6 +13,7 @@ import tollgate.cli.language.ServiceTerms;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
+import tollgate.prover.Inspection;
 import tollgate.prover.SourceCheck;
 import tollgate.schema.Json;
 import tollgate.schema.Terms;
@@ -65,8 +66,10 @@ record TermsReport(
 
   String rows() {
     StringJoiner lines = new StringJoiner("\n");
+    String source = isSourceTrue() ? contract.program().program().source() : "";
     Optional.ofNullable(contract.program().program().service())
-        .ifPresent(service -> LiveService.describe(service).forEach(lines::add));
+        .map(service -> LiveService.describe(Inspection.outline(service, source)))
+        .ifPresent(rows -> rows.forEach(lines::add));
     lines.add(row("deployment", contract.id()));
     lines.add(row("program", contract.program().hash()));
     contract.signers().forEach(it -> lines.add(row("signer", TextForm.ADDRESS.format(it))));

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +18,7 @@ import tollgate.cli.Failure;
 import tollgate.cli.Pairs;
 import tollgate.cli.language.Arguments;
 import tollgate.cli.language.TypedArguments;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Signature;
@@ -52,24 +54,31 @@ final class ViewCommand implements Action {
       List<Signature> views =
           service.declared().published().stream().filter(Signature::isView).toList();
       Signature wanted = LiveService.member("view", view, views, Signature::name);
-      ServiceAnswer answer = service.ask(new ServiceQuery.View(view, argumentsFor(wanted)));
+      ServiceAnswer answer =
+          service.ask(new ServiceQuery.View(view, argumentsFor(wanted, service)));
       console.result(answer.toJson(), Shown.of(answer.value(), wanted.result()));
     }
     return OK;
   }
 
-  private List<Data> argumentsFor(Signature wanted) throws IOException {
+  private List<Data> argumentsFor(Signature wanted, LiveService service) throws IOException {
+    Supplier<Outline.Method> declared = () -> LiveService.outline(service.found()).method(view);
     if (!given
         .keySet()
         .equals(wanted.parameters().stream().map(Field::name).collect(Collectors.toSet()))) {
-      throw Failure.usage("give one --arg for each parameter of " + LiveService.describe(wanted));
+      throw Failure.usage(
+          "give one --arg for each parameter of " + LiveService.describe(declared.get()));
     }
     List<Data> values = new ArrayList<>();
     for (Field it : wanted.parameters()) {
       String text = Objects.requireNonNull(given.get(it.name()));
       values.add(
           TypedArguments.parse(
-              it.name(), it.type(), text, new AssetNames(target, References::address)));
+              it.name(),
+              it.type(),
+              () -> declared.get().parameters().get(values.size()),
+              text,
+              new AssetNames(target, References::address)));
     }
     return values;
   }

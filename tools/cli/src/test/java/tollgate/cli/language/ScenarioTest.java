@@ -52,6 +52,21 @@ class ScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          sam: members.enrol(sam, "Sam", 7)       # expected Role, but found
+          sam: members.enrol(sam, "Sam", "Boss")  # `Role` has no member `Boss`
+          sam: members.enrol(sam)                 # role: Role]
+          """)
+  void aFailureShowsAnEnumerationByItsName(String line, String message) throws IOException {
+    Files.copy(ROOT.resolve("examples/exchange/members.rho"), folder.resolve("members.rho"));
+    Call call = run("party sam\nlet members = sam: deploy \"members.rho\"\n" + line);
+    assertThat(failureOf(call).get("message").text()).contains(message).doesNotContain("of_");
+  }
+
+  @ParameterizedTest
   @CsvSource({"factoring", "insurer", "keys", "market", "shipments"})
   void theExchangePassesItsScenarios(String name) {
     Call call = Call.of("scenario", ROOT.resolve("examples/exchange/" + name + ".scenario"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.kernel.service.Type;
 
 class TypedArgumentsTest {
@@ -21,7 +22,10 @@ class TypedArgumentsTest {
   void theFirstBadPartIsNamed(String text, String why) {
     Type rows = Type.list(Type.tuple(Type.BOOL, Type.NAT), 2);
 
-    assertThatThrownBy(() -> TypedArguments.parse("wages", rows, text, _ -> Hash.ZERO))
+    assertThatThrownBy(
+            () ->
+                TypedArguments.parse(
+                    "wages", rows, () -> Outline.Named.of(rows), text, _ -> Hash.ZERO))
         .hasMessageEndingWith(why);
   }
 }

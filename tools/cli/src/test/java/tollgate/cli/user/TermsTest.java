@@ -235,6 +235,38 @@ class TermsTest {
   }
 
   @Test
+  void anEnumerationIsShownByItsName() throws IOException {
+    String file =
+        write(
+            """
+            enum Role { Shipper, Carrier }
+            param first: Role
+            service "roles" ends never {
+              table firms: Role -> Option<Role>
+              method add(roles: List<Role, 2>) { emit(roles) }
+              view next(role: Role): Option<Role> { return some(first) }
+            }
+            """);
+    String tooLong = "x".repeat(25);
+    assertThat(desk.run("prove " + file).out()).contains("first: Role");
+    assertThat(desk.run("deploy " + file).err()).contains("The program takes first: Role");
+    deploy(file + " --arg first=Shipper");
+
+    assertThat(desk.run("name dev:0 roles").out())
+        .containsPattern("table +firms: Role -> Option<Role>")
+        .containsPattern("view +next\\(role: Role\\): Option<Role>")
+        .doesNotContain("String<24>");
+    assertThat(desk.run("call dev:0 roles add").err()).contains("roles: List<Role, 2>");
+    assertThat(desk.run("call dev:0 roles add --arg roles=[7]").err())
+        .contains("List<Role, 2>: item 1 is no Role");
+    assertThat(desk.run("view dev:0 roles next").err()).contains("next(role: Role)");
+    assertThat(desk.run("view dev:0 roles next --arg role=" + tooLong).err())
+        .contains("does not fit its type, Role");
+    assertThat(desk.run("state dev:0 roles --table firms --key 1 --key 2").err())
+        .contains("each field of Role");
+  }
+
+  @Test
   void callersAreToldWhoCanUpgradeAServiceAndReadItsNewCode() throws IOException {
     String operator = TextForm.ADDRESS.format(address(0));
     assertThat(desk.run("deploy examples/services/meter.rho --arg noticeMs=0 --dry-run").err())
