@@ -27,13 +27,15 @@ A draft knows neither the tariff nor the rules, so the default is a plain 10,000
 
 A stored purse is only an address. Nothing says which pins its funder meant, so a rule that refused some could lock an honest owner out, and one that kept the first pins that it saw would let the thief choose them. Such purses can still be spent from their files, and `purse new --made-earlier` writes a lost file again.
 
-These rules for stored purses were weighed again, and none was built. Each locks honest tokens for good, or stops no thief.
+These rules for stored purses were weighed again, and none was built. Each locks honest tokens for good, or stops no thief, as [any rule must](bugs/old-bound-purse-takes-any-pins.md#why-no-rule-mends-it).
 
 | Rule | Why not |
 |---|---|
 | Only imports that were published before the switch | It stops a key that is stolen later. But a purse that is bound to `bid.rho` imports a new auction each time, and would be locked. So would one whose service ends, and any that a client of 0.7.0 makes afterwards. The header does not say which imports were meant to vary |
 | Only the publishers of its first use under rules 8 | The thief uses it first, and a purse that bids is tied to one seller |
 | No import that a key of the purse has published | The thief publishes with a second key |
+| Whoever opened the purse must sign too | The ledger knows that payer from the deposit. But it may be a customer, an exchange or the thief, and every running bot would stop |
+| New pins work only after a delay | No one but the purse's key has the standing to object, and the thief has that |
 
 ## Co-signing
 

@@ -9,6 +9,5 @@
 | What | Meanwhile |
 |---|---|
 | A plain call that loops for long, and then sends on an open name such as `@"confirm"`, can lose to a deadline that it was accepted before. The merge looks only at imports | Import the name, or send first |
-| A purse that 0.7.0 bound to a program with imports takes any pins. [No rule that we found](../ceilings-and-bound-purses.md) stops a thief without locking honest owners out | Empty it |
 | A stored service whose `endAt` moves its end before a timer drops that timer | Deploy it again |
 | In a full ledger, a call that writes an old row of a table that has gained columns can abort. Timers and ends still run | Call again once there is room |
