@@ -1,7 +1,7 @@
 # Settling the promises
 
-A model compared the brief with the documents of 0.6.0. It found 22 places where they disagreed, and nine promises that had become weaker since 0.5.0.
-The rule for each: the brief and 0.5.0 are the promise. Fix the system, or list the gap as a bug. Correct a document only where it misdescribed what was always meant.
+A model compared the requirements with the documents of 0.6.0. It found 22 places where they disagreed, and nine promises that had become weaker since 0.5.0.
+The rule for each: the requirements and 0.5.0 are the promise. Fix the system, or list the gap as a bug. Correct a document only where it misdescribed what was always meant.
 
 | | Matter | Settled |
 |---|---|---|
@@ -16,7 +16,7 @@ The rule for each: the brief and 0.5.0 are the promise. Fix the system, or list 
 | 9 | The deposit that `sign` shows | It is the writer's word, and is shown as that. The ledger's page said otherwise |
 | 10 | Connections at a handover | A follower's go on too. One sentence was out of date |
 | 11 | A return in 60 s | [A bug](bugs/slow-return.md) |
-| 12 | The size of a merge | The brief's round is a test of how the merge scales, which the benchmark runs. A network takes that many over several cuts |
+| 12 | The size of a merge | The required round is a test of how the merge scales, which the benchmark runs. A network takes that many over several cuts |
 | 13 | An overload | [A bug](bugs/waits-near-the-limit.md) |
 | 14 | A refusal is free | A long window's unit is held, and comes back. The page on costs now says so |
 | 15 | When a plain timer fires | [A bug](bugs/deadline-beats-endless-call.md) beyond what full cuts force |

@@ -6,6 +6,8 @@ Rules 3 to 8 are all in the source: a copy of the ledger of 7,871 lines, and ove
 
 ## The design
 
+This is built and tested, but [off in 0.8.0](#why-080-keeps-the-old-rules).
+
 Release 0.7.0 has every old rule, and switches at an agreed height. So a node whose folder has no snapshot under rules 7 runs 0.7.0, until it has one.
 
 | Choice | Why |
@@ -33,14 +35,26 @@ With the bridge on, `tools/upgrade 3` and `6` passed once each. Those cross unde
 
 Not tested: a handover among the old cuts, a checkout without its history, and a disk that fills on the bridge.
 
-## Why the old rules are still here
+## Why 0.8.0 keeps the old rules
 
-The bridge is off by default. `-Dtollgate.oldestRules=7` in `TOLLGATE_NODE_OPTS` turns it on, and no old rule then runs outside it. Folding the gates touches some 60 files of the ledger and the machine. Those files were being changed to fix known losses, which come first, and there was no time left for a full test run after them. The fold also rewrites some 30 test classes that name old rules, and makes the bridge the only way for old data, with the gaps above still open. While the old rules are in the source, they serve an old folder better than the bridge does: with no restart, and with this release's fixes.
+**The aim was missed: 0.8.0 runs rules 3 to 8 itself, and the bridge is off.** `-Dtollgate.oldestRules=7` in `TOLLGATE_NODE_OPTS` turns it on, and no old rule then runs outside it. Only the tests do that.
+
+| For deleting them now | Against |
+|---|---|
+| 7,870 lines of `ledger/rules3`, 73 gates in 60 files, and seven parts of the test suite would go | Those 60 files are the ledger and the machine. Known losses were being fixed in them until the release, and those come first |
+| Changes to the ledger would no longer step around old rules | The bridge would be the only way for old data, with the three gaps above untested |
+| | Some 30 test classes name old rules, and would be rewritten with no time for a full run after them |
+| | The old rules serve an old folder better than the bridge does: with no restart, and with this release's fixes |
+
+Nothing that users rely on waits for it. What any release stored opens whole either way.
 
 ## Retiring a version
 
-1. Run `tools/upgrade` for each old release with the bridge on, and close the gaps above.
-2. Make `BridgeChoice.OLDEST_RULES` a constant. Delete the older `Edition`s, `ledger/rules3`, the migrations, and `WholeCopies`, and fold their gates to true. Keep the readers of stored and signed forms.
-3. Drop the parts `replay4` to `replay6`. The tapes of rules 7 must not change.
+Since 0.8.0 has the bridge off, an old network passes through rules 7 in seconds, and may never save a snapshot under them. A bridge must be a release whose newest rules lasted on every network that ran it. So the next release's bridge is 0.8.0, and it can retire rules 3 to 7 together:
 
-The bridge must be a release whose newest rules lasted on every network. If 0.8.0 is released with the bridge off, an old network passes through rules 7 in seconds. The bridge must then be 0.8.0, with the patch's numbers raised by one. A later bridge that itself needs a bridge must carry it, or be built from the last release that had all rules.
+1. Point `tools/released bridge` at 0.8.0, and raise the numbers in `tools/bridge.patch` by one.
+2. Run `tools/upgrade` and `tools/cross-bridge` for each old release with the bridge on, and close the gaps above.
+3. Make `BridgeChoice.OLDEST_RULES` the constant 8. Delete the older `Edition`s, `ledger/rules3`, the migrations and `WholeCopies`, and fold their gates to true. Keep the readers of stored and signed forms.
+4. Drop the parts `replay4` to `replay7`. The tapes of rules 8 must not change.
+
+Do that first in a release, before other changes to the ledger. A later bridge that itself needs a bridge must carry it, or be built from the last release that had all rules.

@@ -5,7 +5,7 @@
 - Found by: a model, reading the documents of 0.6.0
 - Test: [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java), [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) and [`OrphansTest`](../../tools/sim/src/test/java/tollgate/sim/stories/OrphansTest.java)
 
-**Seen.** The brief calls a deployment saved once its block is final. Of 3,000 payments in one cut, about a third get no receipt. Their validator proposes them twice more, but not if it stops. No client is told that such a deployment is saved, and its id stays free.
+**Seen.** The requirements call a deployment saved once its block is final. Of 3,000 payments in one cut, about a third get no receipt. Their validator proposes them twice more, but not if it stops. No client is told that such a deployment is saved, and its id stays free.
 
 **Cause.** Consensus orders blocks before anyone knows what they cost to run. The ledger bounds both a cut's work and its queue.
 

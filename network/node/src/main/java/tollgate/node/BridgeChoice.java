@@ -21,7 +21,7 @@ final class BridgeChoice {
   /**
    * The oldest rules that a node runs by itself. With 7, all older ones go to the bridge, and their
    * code is unused. It is off while that code is in the source, since the bridge costs a restart
-   * and runs without this release's fixes. Make it 7 when the code goes. See journal/the-bridge.md.
+   * and runs without this release's fixes. Raise it when the code goes. See journal/the-bridge.md.
    */
   static final int OLDEST_RULES = Integer.getInteger("tollgate.oldestRules", 3);
 
