@@ -64,9 +64,11 @@ final class Enumerations {
   Value tested(Value result) {
     return body.frame.scoped(
         () -> {
-          List<Term> terms = new ArrayList<>();
-          Unpacked held = unpack(result.type(), terms);
-          terms.addFirst(new Term.Let(held.binder(), result.term()));
+          List<Value> parts = new ArrayList<>();
+          Unpacked held = unpack(result.type(), parts);
+          List<Term> terms = new ArrayList<>(List.of(new Term.Let(held.binder(), result.term())));
+          // A list's test takes a slot, which must come after those of all the parts.
+          parts.forEach(it -> terms.addAll(tests(it.term(), it.type())));
           return new Value(Terms.sequence(terms, held.again()), result.type());
         });
   }
@@ -74,16 +76,16 @@ final class Enumerations {
   /** How to take a value apart as far as its stacks, and to put it together again. */
   private record Unpacked(Binder binder, Term again) {}
 
-  private Unpacked unpack(SourceType type, List<Term> tests) {
+  private Unpacked unpack(SourceType type, List<Value> parts) {
     if (type.is(Kind.TUPLE) && type.has(Kind.STACK)) {
-      List<Unpacked> columns = type.parts().stream().map(it -> unpack(it, tests)).toList();
+      List<Unpacked> columns = type.parts().stream().map(it -> unpack(it, parts)).toList();
       return new Unpacked(
           new Binder.Fields(columns.stream().map(Unpacked::binder).toList()),
           Terms.apply(
               at, Primitive.TUPLE, columns.stream().map(Unpacked::again).toArray(Term[]::new)));
     }
     Term.Local slot = body.frame.newSlot(at.at());
-    tests.addAll(tests(slot, type));
+    parts.add(new Value(slot, type));
     return new Unpacked(
         new Binder.Bind(slot.slot()),
         type.is(Kind.STACK) ? Terms.apply(at, Primitive.MOVE, slot) : slot);

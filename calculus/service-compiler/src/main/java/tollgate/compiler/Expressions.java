@@ -76,10 +76,9 @@ final class Expressions {
         && !body.globals.methods.declared.containsKey(Optionals.SOME);
   }
 
-  /** A stack that a block is given goes to its speaker, and the rest of that result is dropped. */
+  /** An import's answer aborts if it has a member that this program does not know. */
   Value tested(Value value, Node at) {
-    boolean isKept = body.globals.isService || !value.type().has(Kind.STACK);
-    return value.term() instanceof Term.Invoke && value.type().hasEnumeration() && isKept
+    return value.term() instanceof Term.Invoke && value.type().hasEnumeration()
         ? new Enumerations(body, at).tested(value)
         : value;
   }

@@ -175,6 +175,13 @@ final class Statements {
   private Term result(Node.Return exit) {
     Node node = exit.value();
     SourceType wanted = body.result;
+    if (wanted == null && node instanceof Node.Call) {
+      // An answer that holds a stack is dropped, so its members need no test.
+      Value answer = body.expressions.compile(node, Use.NONE);
+      return output(
+          answer.type().has(Kind.STACK) ? answer : body.expressions.tested(answer, node),
+          exit.at());
+    }
     if (wanted == null) {
       return output(node == null ? Value.UNIT : body.value(node), exit.at());
     }

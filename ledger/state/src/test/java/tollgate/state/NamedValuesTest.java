@@ -98,6 +98,9 @@ class NamedValuesTest {
 
     assertThat(outcome(1, "return lib.newest()", lib)).contains("no such State");
     assertThat(outcome(1, "return user.pass(draw(wallet, 5))", user)).contains("no such State");
+    assertThat(outcome(1, "let (state, _) = lib.echo(draw(wallet, 5)); return state", lib))
+        .contains("no such State");
+    assertThat(outcome(1, "return lib.echo(draw(wallet, 5))", lib)).isEmpty();
     story.describe(lib, SECOND);
     assertThat(outcome(1, "return lib.newest()", lib)).isEqualTo("\"Lost\"");
   }
