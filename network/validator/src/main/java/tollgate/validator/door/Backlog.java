@@ -79,12 +79,15 @@ final class Backlog {
    *     yet are not counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
-    return hasRoomFor(rank, lateMicros, 0);
+    return hasRoomFor(rank, lateMicros, 0, /* mayBeFlood= */ false);
   }
 
-  /** The same behind what this door is still {@code checking}, which will have entered by then. */
-  boolean hasRoomFor(int rank, long lateMicros, long checking) {
-    double room = load.roomWithHeadroom() * waitMicros() / WAIT_MICROS;
+  /**
+   * The same behind what this door is still {@code checking}, which will have entered by then. The
+   * headroom is for a surge, so a flood gets none of it.
+   */
+  boolean hasRoomFor(int rank, long lateMicros, long checking, boolean mayBeFlood) {
+    double room = (mayBeFlood ? load.room() : load.roomWithHeadroom()) * waitMicros() / WAIT_MICROS;
     long heard = upTo(rank, inAllLanes);
     double underWay = heard + (heard < room / 2 ? 0 : checking + unheardUpTo(rank, checking));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
@@ -106,10 +109,10 @@ final class Backlog {
   boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     if (ourShed.get(loop.nowMicros()) >= 1 && spell() == Spell.STALL) {
-      return hasRoomFor(rank, 0, checking);
+      return hasRoomFor(rank, 0, checking, /* mayBeFlood= */ false);
     }
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
-    long micros = unheardMicros * 3 / 4 + unqueuedMicros();
+    long micros = unheardMicros + unqueuedMicros();
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
             < load.doneIn(spell() == Spell.OVERLOAD ? micros / 2 : micros);
@@ -150,9 +153,14 @@ final class Backlog {
     return most - YIELDING * share * (most - unqueuedMicros());
   }
 
-  /** On an idle core the rate lately shown is far below the limit, so more leaves no queue. */
+  /**
+   * On an idle core the rate lately shown is far below the limit, so more leaves no queue. But a
+   * door that has had to shed has seen the limit, and only a core that is nearly idle says
+   * otherwise.
+   */
   private long unqueuedMicros() {
-    return pathMicros + (long) (load.idleness() * queueMicros());
+    double idleness = StrictMath.pow(load.idleness(), spell() == Spell.STALL ? 1 : 4);
+    return pathMicros + (long) (idleness * queueMicros());
   }
 
   private long queueMicros() {

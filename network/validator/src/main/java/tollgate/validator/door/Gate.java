@@ -151,7 +151,8 @@ final class Gate {
     }
     long graceMicros = graceMicros(claim, rank, source);
     long ahead = isChecked ? 0 : Backlog.upTo(rank, checking);
-    if (!backlog.hasRoomFor(rank, uncheckedMicros.getAsLong() - graceMicros, ahead)) {
+    long goneMicros = uncheckedMicros.getAsLong() - graceMicros;
+    if (!backlog.hasRoomFor(rank, goneMicros, ahead, /* mayBeFlood= */ graceMicros < 0)) {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
         holdBackAsRetry(claim.id());

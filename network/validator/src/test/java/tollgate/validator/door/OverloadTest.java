@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.host.Host;
@@ -22,7 +23,7 @@ import tollgate.validator.metrics.Metrics;
 /** Who goes first when four doors are offered far more than their 2,500 a second. */
 class OverloadTest {
   private static final int LIMIT = 2_500;
-  private final Traffic traffic = new Traffic(1, 4, 410_000);
+  private Traffic traffic = trafficOf(1);
 
   @Test
   void whatOthersWillCallIsNotShed() {
@@ -124,8 +125,10 @@ class OverloadTest {
     assertThat(gate.denialOfCheck(claims.next(), 0)).isEmpty();
   }
 
-  @Test
-  void aValidFloodOfStrangersShedsNoOneWhoIsConnected() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aValidFloodOfStrangersShedsNoOneWhoIsConnected(long seed) {
+    traffic = trafficOf(seed);
     traffic.freight(PEAK);
     traffic.run(2);
     traffic.validStrangers(10_000);
@@ -157,8 +160,10 @@ class OverloadTest {
     assertThat(marking.waitMicros(1)).isLessThan(30 * SECOND);
   }
 
-  @Test
-  void waitsAreAsUsualFiveSecondsAfterABurstThatMarksNoRetries() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void waitsAreAsUsualFiveSecondsAfterABurstThatMarksNoRetries(long seed) {
+    traffic = trafficOf(seed);
     Flow burst = traffic.freight(2 * LIMIT).neverMarkingRetries();
     traffic.run(10);
     burst.stop();
@@ -174,6 +179,10 @@ class OverloadTest {
     sendFor(10, 5 * LIMIT);
     sendFor(3, PEAK);
     assertUsualWaits();
+  }
+
+  private static Traffic trafficOf(long seed) {
+    return new Traffic(seed, 4, 410_000);
   }
 
   private void sendFor(int seconds, int perSecond) {
