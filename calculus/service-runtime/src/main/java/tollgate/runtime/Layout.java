@@ -58,30 +58,39 @@ final class Layout {
     }
   }
 
-  /** A row's value, and whose deposit it has. */
-  record Row(Hash depositor, Value value) {
+  /**
+   * A row's value, and whose deposit it has. An upgrade may have added columns since that was paid.
+   *
+   * @param paidColumns how many the deposit is for. The value may have more, but no fewer
+   */
+  record Row(Hash depositor, Value value, int paidColumns) {
     static Row of(byte[] bytes) {
       Decoder in = new Decoder(bytes);
-      return new Row(in.hash(), ValueCodec.read(in));
+      Hash depositor = in.hash();
+      Value value = ValueCodec.read(in);
+      return new Row(depositor, value, in.remaining() == 0 ? columnsOf(value) : in.u8());
     }
 
-    /** The table as it was when this row was written. An upgrade may have added columns since. */
-    private Service.Table within(Service.Table table) {
-      return table.value().kind() == Type.Kind.TUPLE
-              && value instanceof Value.Items columns
-              && columns.items().length < table.value().parts().size()
-          ? table.withColumns(columns.items().length)
-          : table;
+    /** One whose deposit is for all that it has. */
+    static Row paidInFull(Hash depositor, Value value) {
+      return new Row(depositor, value, columnsOf(value));
+    }
+
+    private static int columnsOf(Value value) {
+      return value instanceof Value.Items row && !row.isList() ? row.items().length : 0;
     }
 
     /** What its deposit was paid for. */
     long room(Service.Table table) {
-      return Prices.rowRoom(within(table));
+      boolean isNarrow =
+          table.value().kind() == Type.Kind.TUPLE && paidColumns < table.value().parts().size();
+      return Prices.rowRoom(isNarrow ? table.withColumns(paidColumns) : table);
     }
 
     byte[] toBytes() {
       Encoder out = new Encoder(2 * Hash.BYTES + (int) value.size());
-      return ValueCodec.write(value, out.hash(depositor)).toArray();
+      ValueCodec.write(value, out.hash(depositor));
+      return (paidColumns == columnsOf(value) ? out : out.u8(paidColumns)).toArray();
     }
   }
 

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.runtime.value.Functions;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -81,6 +82,17 @@ final class Scope {
     Value[] all = new Value[columns.size()];
     Arrays.setAll(all, i -> i < stored.items().length ? stored.items()[i] : blank(columns.get(i)));
     return Value.Items.tuple(all);
+  }
+
+  /** The reverse: a row without the blanks at its end, down to so many columns. */
+  Value trimmed(Service.Table table, Value.Items row, int columnsMin) {
+    Value[] all = row.items();
+    int kept = all.length;
+    while (kept > columnsMin
+        && Functions.compare(all[kept - 1], blank(table.value().parts().get(kept - 1))) == 0) {
+      kept--;
+    }
+    return Value.Items.tuple(Arrays.copyOf(all, kept));
   }
 
   Value blank(Type type) {

@@ -45,7 +45,11 @@ final class ServiceState {
     }
   }
 
-  private record FreedDeposit(Hash depositor, long units) {}
+  private record FreedDeposit(Hash depositor, long units, int columns) {
+    static FreedDeposit of(Layout.Row row, Service.Table table) {
+      return new FreedDeposit(row.depositor(), row.room(table), row.paidColumns());
+    }
+  }
 
   final Deployed deployed;
   private final Transaction transaction;
@@ -100,36 +104,46 @@ final class ServiceState {
   Value take(Service.Table table, byte[] key, Layout.Row row) {
     map.remove(key);
     lastKey = null;
-    freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), row.room(table)));
+    freed.put(Bytes.wrap(key), FreedDeposit.of(row, table));
     return accounts.release(row.value(), deployed.id(), key);
   }
 
-  /**
-   * The stacks of a row that was there go home, and its depositor stays, unless new columns make it
-   * need more room.
-   */
-  void put(Service.Table table, byte[] key, Value value) {
+  /** The stacks of a row that was there go home. */
+  void put(Service.Table table, byte[] key, Value value, Scope scope) {
     Layout.Row old = row(key);
-    FreedDeposit held =
-        old == null
-            ? freed.remove(Bytes.wrap(key))
-            : new FreedDeposit(old.depositor(), old.room(table));
+    FreedDeposit held = old == null ? freed.remove(Bytes.wrap(key)) : FreedDeposit.of(old, table);
     if (old != null) {
       transaction.cut.count(accounts.release(old.value(), deployed.id(), key).size());
     }
-    long room = Prices.rowRoom(table);
-    Hash depositor = transaction.payer;
-    if (held != null && held.units() == room) {
-      depositor = held.depositor();
-    } else {
-      transaction.setAside(0, room, deployed.id());
+    Layout.Row row = held == null ? null : onOldDeposit(table, value, held, scope);
+    if (row == null) {
+      row = Layout.Row.paidInFull(transaction.payer, value);
+      transaction.setAside(0, Prices.rowRoom(table), deployed.id());
       if (held != null) {
         accounts.refund(held.depositor(), 0, held.units(), deployed.id());
       }
     }
-    map.put(key, new Layout.Row(depositor, value).toBytes());
+    map.put(key, row.toBytes());
     lastKey = null;
     accounts.store(value, deployed.id(), key);
+  }
+
+  /**
+   * A row keeps its deposit, unless new columns make it need more room. In a ledger that may lack
+   * that room, it does so even then, for as long as what it really holds fits.
+   */
+  private Layout.@Nullable Row onOldDeposit(
+      Service.Table table, Value value, FreedDeposit held, Scope scope) {
+    if (held.units() == Prices.rowRoom(table)) {
+      return Layout.Row.paidInFull(held.depositor(), value);
+    }
+    if (!transaction.mayLackRoom()) {
+      return null;
+    }
+    Value trimmed = scope.trimmed(table, (Value.Items) value, held.columns());
+    return Prices.rowRoom(table, trimmed.size()) <= held.units()
+        ? new Layout.Row(held.depositor(), trimmed, held.columns())
+        : null;
   }
 
   /** Its fuel and room must be held already. */

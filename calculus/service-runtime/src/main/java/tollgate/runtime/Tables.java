@@ -21,7 +21,7 @@ record Tables(Transaction transaction, Scope scope) {
       throw Scope.misfit("a row of " + table.name(), table.value(), value);
     }
     transaction.workOnRow(key.size() + value.size());
-    scope.state().put(table, Layout.rowKey(term.table(), key), value);
+    scope.state().put(table, Layout.rowKey(term.table(), key), value, scope);
   }
 
   @Nullable Value lookUp(Term.Lookup term, Value key) {

@@ -288,6 +288,11 @@ final class Transaction {
     }
   }
 
+  /** Whether the ledger has less room than this declares. */
+  boolean mayLackRoom() {
+    return cut.unitsLeft() < limit.room();
+  }
+
   boolean lackedRoom() {
     return !notices.isEmpty() && notices.getFirst().reason() == Fault.Reason.NO_ROOM;
   }

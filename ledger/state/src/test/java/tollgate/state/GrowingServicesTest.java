@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,7 +141,7 @@ class GrowingServicesTest {
   @ParameterizedTest
   @CsvSource({"s.later(1), 6000, '(7, 30, '", "s.close(), 1000, no-contract"})
   void aFullLedgerLosesNoTimerOrEndThatWidensARow(String call, long waitMs, String rows) {
-    Exchange full = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    Exchange full = smallExchange();
     ServiceStory tale = new ServiceStory(full);
     String paying =
         """
@@ -150,17 +151,7 @@ class GrowingServicesTest {
     Published s = tale.deploy("s", NARROW.replace("private method", paying));
     tale.call(1, "s.post(1, draw(wallet, 30)); s.post(2, draw(wallet, 5))", s);
     tale.upgrade(s, WIDE.replace("private method", paying));
-    Published filler =
-        tale.deploy(
-            "filler",
-            "ends by 4000000 to owner { cell n: Nat; table t: Nat -> (); method add() { n += 1; t.put(n) } }");
-    tale.call(1, call, s);
-    full.cut(
-        Stream.generate(() -> tale.block(2, "filler.add()", filler))
-            .limit(512)
-            .toArray(CheckedCut.Entry[]::new));
-    assertThat(full.committedBytes()).isGreaterThan(127 << 10);
-    assertThat(outcomeOf(tale.call(3, "s.raise(1)", s))).contains("too full");
+    fill(tale, () -> tale.call(1, call, s));
     full.nowMs += waitMs;
     full.cut();
     full.cut();
@@ -169,6 +160,82 @@ class GrowingServicesTest {
 
     assertThat(full.money(0)).isEqualTo(Exchange.MONEY + 5);
     assertThat(full.money(1)).isEqualTo(Exchange.MONEY - 5);
+  }
+
+  /** The exchange recounts all deposits after each cut. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "s.raise(1) | (7, 30, \"\", [])",
+        "s.raise(1); s.raise(1); s.raise(2) | (7, 30, \"\", [])",
+        "s.replace(1) | (0, 0, \"x\", [])",
+        "s.replace(1); s.raise(1) | (7, 0, \"x\", [])",
+        "s.drop(1); s.replace(1) | (0, 0, \"x\", [])"
+      })
+  void norACallThatRewritesOne(String call, String row) {
+    Exchange full = smallExchange();
+    ServiceStory tale = new ServiceStory(full);
+    Published s = tale.deploy("s", NARROW);
+    long first = full.ledger.balance(Exchange.main(1).address());
+    long burnt =
+        tale.call(1, "s.post(1, draw(wallet, 30)); s.post(2, draw(wallet, 5))", s).charge().spent();
+    tale.upgrade(s, WIDE);
+    fill(tale, () -> {});
+    long kept = full.committedBytes();
+
+    assertThat(outcomeOf(tale.call(3, call, s))).isEmpty();
+    assertThat(tale.read(s, new Query.Rows("loads", List.of(), null, 1))).contains(row);
+    assertThat(full.committedBytes()).isEqualTo(kept);
+    full.runOut();
+    assertThat(full.ledger.balance(Exchange.main(1).address())).isEqualTo(first - burnt);
+    assertThat(full.money(1)).isEqualTo(Exchange.MONEY);
+  }
+
+  /** Its old columns fill its one unit, so not even a blank would fit. */
+  @Test
+  void aRowKeepsNoMoreThanWasPaidForAndIsWidenedOnceThereIsRoom() {
+    String notes =
+        """
+        ends by 5000000 to owner upgradable<8> by owner after 1000 {
+          table notes: Nat -> (seen: Bool, text: String<128> MORE)
+          method see() { var it = notes.get(1) else return; it.seen = true; notes.put(1, it) }
+          method write(text: String<128>) { notes.put(1, (false, text NEW)) }
+        }""";
+    Exchange full = smallExchange();
+    ServiceStory tale = new ServiceStory(full);
+    Published s = tale.deploy("s", notes.replace(" MORE", "").replace(" NEW", ""));
+    String longest = "s.write(\"%s\")".formatted("x".repeat(128));
+    tale.call(1, longest, s);
+    tale.upgrade(s, notes.replace(" MORE", ", n: Nat, more: Nat").replace(" NEW", ", 1, 0"));
+    fill(tale, () -> {});
+    assertThat(outcomeOf(tale.call(3, "s.see()", s))).isEmpty();
+    assertThat(outcomeOf(tale.call(3, longest, s))).contains("too full");
+    assertThat(outcomeOf(tale.call(3, "s.write(\"brief\")", s))).isEmpty();
+
+    full.nowMs = 4_000_000;
+    IntStream.range(0, 20).forEach(_ -> full.cut());
+    assertThat(tale.call(3, "s.see()", s).charge().held()).isEqualTo(2);
+    assertThat(tale.read(s, new Query.Rows("notes", List.of(), null, 1)))
+        .isEqualTo("[(1, (true, \"brief\", 1, 0))]");
+  }
+
+  private static Exchange smallExchange() {
+    return new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+  }
+
+  /** Leaves no room until the time 4,000,000. */
+  private static void fill(ServiceStory tale, Runnable lastWithRoom) {
+    Published filler =
+        tale.deploy(
+            "filler",
+            "ends by 4000000 to owner { cell n: Nat; table t: Nat -> (); method add() { n += 1; t.put(n) } }");
+    lastWithRoom.run();
+    tale.exchange.cut(
+        Stream.generate(() -> tale.block(2, "filler.add()", filler))
+            .limit(512)
+            .toArray(CheckedCut.Entry[]::new));
+    assertThat(outcomeOf(tale.call(2, "filler.add()", filler))).contains("too full");
   }
 
   @ParameterizedTest

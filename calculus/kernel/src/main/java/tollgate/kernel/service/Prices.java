@@ -138,7 +138,12 @@ public final class Prices {
 
   /** The deposit for a row, whatever it holds. */
   public static long rowRoom(Service.Table table) {
-    return Tariff.units(RECORD_BYTES + table.key().bytesMax() + table.value().bytesMax());
+    return rowRoom(table, table.value().bytesMax());
+  }
+
+  /** The same for a row whose value has this size. */
+  public static long rowRoom(Service.Table table, long valueBytes) {
+    return Tariff.units(RECORD_BYTES + table.key().bytesMax() + valueBytes);
   }
 
   /**
