@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import tollgate.kernel.Position;
 import tollgate.kernel.Program;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Returns;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Subterms;
@@ -18,10 +20,10 @@ import tollgate.kernel.service.TimedMethods;
 /**
  * Refuses a timer's {@code else} that an early end could skip.
  *
- * <p>An {@code else} runs in place of setting its timer, and never later. While the end can still
- * move, no one knows whether a timer will be dropped there. So its {@code else} may do only what
- * the end does anyway. Once the end is fixed, the runtime takes the {@code else} of any timer past
- * it.
+ * <p>An {@code else} is written to run in place of setting its timer. While the end can still move,
+ * no one knows whether a timer will be dropped there. So its {@code else} may do only what the end
+ * does anyway. Once the end is fixed, the runtime takes the {@code else} of any timer past it. Code
+ * that was built without this check gets {@linkplain OwedElse the next best}.
  */
 public final class DroppedTimers {
   private static final String CODE = "dropped-else";
@@ -64,13 +66,10 @@ public final class DroppedTimers {
 
   private static Stream<Term.Schedule> busyElses(Stream<Routine> routines, Program program) {
     Service service = Objects.requireNonNull(program.service());
-    // What an `else` would have refunded is still in its cell when `on end` runs.
-    boolean endSeesCells =
-        Subterms.of(Objects.requireNonNull(service.ending()).onEnd().body()).stream()
-            .anyMatch(it -> it instanceof Term.Cell || it instanceof Term.Call);
+    boolean endSeesCells = OwedElse.endSeesCells(service);
     boolean endSeesState =
         endSeesCells
-            || Subterms.of(service.ending().onEnd().body()).stream()
+            || Subterms.of(Objects.requireNonNull(service.ending()).onEnd().body()).stream()
                 .anyMatch(it -> it instanceof Term.Lookup || it instanceof Term.Scan);
     Set<Term> seen = Returns.seen(program, endSeesState);
     return terms(routines, Term.Schedule.class)
@@ -78,22 +77,9 @@ public final class DroppedTimers {
         .filter(
             it -> {
               Term otherwise = Objects.requireNonNull(it.otherwise());
-              return !isDoneByTheEnd(otherwise, endSeesCells)
+              return !OwedElse.isDoneByTheEnd(otherwise, endSeesCells)
                   || (seen.contains(it) && !FlowGraph.completes(otherwise));
             });
-  }
-
-  /** Whether a term only stops, refunds, or ends the service. */
-  private static boolean isDoneByTheEnd(Term term, boolean endSeesCells) {
-    return switch (term) {
-      case Term.Block it -> it.terms().stream().allMatch(x -> isDoneByTheEnd(x, endSeesCells));
-      case Term.Return it -> it.value().equals(Term.UNIT);
-      case Term.Apply it when it.op() == Primitive.MOVE ->
-          !endSeesCells || it.operands().getFirst() instanceof Term.Local;
-      case Term.Apply it when it.op() == Primitive.END_AT ->
-          Terms.is(it.operands().getFirst(), Primitive.NOW);
-      default -> term.equals(Term.UNIT);
-    };
   }
 
   /** All code but {@code on end}, where the end is final. */

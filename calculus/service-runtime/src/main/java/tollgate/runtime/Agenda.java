@@ -36,12 +36,14 @@ final class Agenda {
   private final Records records;
   private final StoredPrograms programs;
   private final boolean weighsTurns;
+  private final boolean mayOutlive;
   private final OrderedMap[] turns = new OrderedMap[HEAVIEST + 1];
 
   Agenda(Edition edition, Records records, StoredPrograms programs) {
     this.records = records;
     this.programs = programs;
     this.weighsTurns = edition.has(WEIGHS_TURNS);
+    this.mayOutlive = edition.has(Outliving.IS_OWED_A_TURN);
     Arrays.setAll(turns, weight -> new OrderedMap(records, Family.AGENDA.key(HEAVIEST - weight)));
   }
 
@@ -83,6 +85,9 @@ final class Agenda {
                 timerMs == dueMs ? timer : null,
                 posted != null && posted.dueMs() == dueMs ? posted : null)
             : HEAVIEST;
+    if (mayOutlive && timer != null && timerMs > service.endMs()) {
+      weight = Math.max(weight, weigh(service, timer, null));
+    }
     byte[] old = service.state().get(Layout.TURN_KEY);
     byte[] place = old != null && Math.max(soonestMs, timeOf(old)) == turnMs ? old : null;
     if (place != null && weightOf(place) == weight) {

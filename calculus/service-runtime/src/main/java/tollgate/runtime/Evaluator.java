@@ -10,6 +10,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
@@ -52,6 +53,16 @@ final class Evaluator {
       throw Objects.requireNonNull(transaction.abort);
     }
     return result;
+  }
+
+  /** Runs a timer's {@code else} by itself. */
+  static void callElse(Transaction transaction, Scope scope, OwedElse place, Outliving.Frame kept) {
+    Evaluator frame = new Evaluator(transaction, scope, kept.caller(), kept.slots());
+    frame.step(place.timer().at(), 0);
+    frame.evaluate(place.otherwise());
+    if (transaction.abort != null) {
+      throw transaction.abort;
+    }
   }
 
   /** Null if it has aborted. */
@@ -355,7 +366,8 @@ final class Evaluator {
     }
     step(term.at(), Prices.SCHEDULE);
     Stack fuel = term.fuel() == null ? null : stackAt(term.fuel());
-    String whyNot = new Timers(transaction, scope).set(term, arguments, time, fuel);
+    Outliving.Frame frame = new Outliving.Frame(slots, primitives.caller());
+    String whyNot = new Timers(transaction, scope).set(term, arguments, time, fuel, frame);
     return whyNot == null
         ? Value.Items.UNIT
         : fallBack(term.otherwise(), () -> new Fault(Fault.Reason.OUT_OF_RANGE, whyNot));

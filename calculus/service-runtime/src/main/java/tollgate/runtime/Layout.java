@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -100,11 +101,19 @@ final class Layout {
    * @param cause the deployment whose follow-up tells of it
    * @param payer whose steps and room it holds
    * @param arguments a tuple
+   * @param origin see {@link Outliving#originOf}. Only a program that owes an else keeps one
    */
   record Timer(
-      long dueMs, Hash cause, Hash payer, long steps, long room, int method, Value arguments) {
+      long dueMs,
+      Hash cause,
+      Hash payer,
+      long steps,
+      long room,
+      int method,
+      Value arguments,
+      @Nullable Value origin) {
     static Timer of(byte[] bytes) {
-      return read(new Decoder(bytes), ValueCodec::read);
+      return read(new Decoder(bytes), in -> in.remaining() == 0 ? null : ValueCodec.read(in));
     }
 
     /** It leaves the arguments unread. */
@@ -112,9 +121,16 @@ final class Layout {
       return read(new Decoder(bytes), _ -> Value.Items.UNIT).method();
     }
 
-    private static Timer read(Decoder in, Function<Decoder, Value> arguments) {
+    private static Timer read(Decoder in, Function<Decoder, @Nullable Value> next) {
       return new Timer(
-          in.nat(), in.hash(), in.hash(), in.nat(), in.nat(), in.u8(), arguments.apply(in));
+          in.nat(),
+          in.hash(),
+          in.hash(),
+          in.nat(),
+          in.nat(),
+          in.u8(),
+          Objects.requireNonNull(next.apply(in)),
+          next.apply(in));
     }
 
     /** Those that were set for the past come first among their time's, in the order asked for. */
@@ -125,7 +141,8 @@ final class Layout {
 
     byte[] toBytes() {
       Encoder out = new Encoder().nat(dueMs).hash(cause).hash(payer);
-      return ValueCodec.write(arguments, out.nat(steps).nat(room).u8(method)).toArray();
+      ValueCodec.write(arguments, out.nat(steps).nat(room).u8(method));
+      return (origin == null ? out : ValueCodec.write(origin, out)).toArray();
     }
   }
 

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.runtime.value.Functions;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -17,6 +16,7 @@ import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Functions;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 

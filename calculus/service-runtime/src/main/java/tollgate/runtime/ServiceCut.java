@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import tollgate.codec.Invariant;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.TimedMethods;
 import tollgate.machine.Elsewhere;
@@ -81,6 +83,7 @@ public final class ServiceCut {
   private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
   private final Map<Hash, Boolean> movingEnds = new HashMap<>();
   private final Map<Hash, Boolean> fixedEnds = new HashMap<>();
+  private final Map<VerifiedProgram, List<OwedElse>> owedElses = new IdentityHashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -359,6 +362,13 @@ public final class ServiceCut {
   boolean fixesEndAtStart(VerifiedProgram code) {
     return fixedEnds.computeIfAbsent(
         code.hash(), _ -> TimedMethods.fixesEndAtStart(code.program()));
+  }
+
+  /** Likewise. They are terms of the very code that the service runs. */
+  List<OwedElse> owedElses(Deployed service) {
+    return has(Outliving.IS_OWED_A_TURN) && service.service().ending() != null
+        ? owedElses.computeIfAbsent(service.program(), it -> OwedElse.in(it.program()))
+        : List.of();
   }
 
   VerifiedProgram postman(Shape shape) {

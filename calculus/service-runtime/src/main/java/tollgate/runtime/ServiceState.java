@@ -187,9 +187,9 @@ final class ServiceState {
     }
   }
 
-  /** Whether {@code on end} has begun. */
+  /** Whether {@code on end} has begun, or a timer runs that the end came before. */
   boolean isWindingUp() {
-    return map.get(Layout.WINDING_UP_KEY) != null;
+    return transaction.isPastTheEndOf(deployed.id()) || map.get(Layout.WINDING_UP_KEY) != null;
   }
 
   /** Whether the end has come, and no timer is left that could move it. */

@@ -1,10 +1,12 @@
 package tollgate.runtime;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
@@ -29,7 +31,12 @@ record Timers(Transaction transaction, Scope scope) {
    *
    * @param fuel what pays for it, unless the transaction does
    */
-  @Nullable String set(Term.Schedule term, Value[] arguments, Value time, @Nullable Stack fuel) {
+  @Nullable String set(
+      Term.Schedule term,
+      Value[] arguments,
+      Value time,
+      @Nullable Stack fuel,
+      Outliving.Frame setter) {
     int method = term.method();
     Signature signature = scope.service().methods().get(method).signature();
     Deployed service = scope.state().deployed;
@@ -46,9 +53,15 @@ record Timers(Transaction transaction, Scope scope) {
       return "the service ends before this timer is due";
     }
     Cost held = Prices.timer(signature);
+    List<OwedElse> owed = transaction.cut.owedElses(service);
+    int place = indexOf(term, owed);
+    long steps = held.steps();
     Hash payer = transaction.payer;
     if (fuel == null) {
-      transaction.setAside(held.steps(), held.room(), service.id());
+      // The setter's cost covers both the timer and its else.
+      boolean tells = place >= 0 && owed.get(place).onlyTells();
+      steps = Math.max(steps, tells ? owed.get(place).stepsToTell() : 0);
+      transaction.setAside(steps, held.room(), service.id());
     } else if (hasEnded(filedMs)) {
       return "no stack pays for a timer once the service has ended";
     } else if (transaction.lack == Transaction.Lack.ROOM) {
@@ -66,14 +79,24 @@ record Timers(Transaction transaction, Scope scope) {
       transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));
     }
     int number = service.timerNumber(method);
+    Value origin = owed.isEmpty() ? null : Outliving.originOf(service, owed, place, setter);
     Layout.Timer timer =
         new Layout.Timer(
-            filedMs, transaction.deployment, payer, held.steps(), held.room(), number, stored);
+            filedMs, transaction.deployment, payer, steps, held.room(), number, stored, origin);
     scope.state().add(timer, askedMs);
     if (isStarting() && !TimedMethods.goesOnIfUnset(term)) {
       transaction.neededUntilMs = Math.max(transaction.neededUntilMs, filedMs);
     }
     return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two places may have equal terms.
+  private static int indexOf(Term.Schedule term, List<OwedElse> owed) {
+    int index = owed.size() - 1;
+    while (index >= 0 && owed.get(index).timer() != term) {
+      index--;
+    }
+    return index;
   }
 
   /** Where the end could still move, the compiler refuses an {@code else} that would be missed. */

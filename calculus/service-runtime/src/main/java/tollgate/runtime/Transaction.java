@@ -68,6 +68,9 @@ final class Transaction {
   /** Whether it was undone because the end would drop those. */
   boolean hasSetDoomedTimers;
 
+  /** Whether it is the turn or the else of a timer that is {@link Outliving} its service. */
+  boolean isPastTheEnd;
+
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 
@@ -220,6 +223,10 @@ final class Transaction {
     return service.equals(owner) ? ownersNowMs : cut.timeMs;
   }
 
+  boolean isPastTheEndOf(Hash service) {
+    return isPastTheEnd && service.equals(owner);
+  }
+
   /** An imported service, as this transaction has left it so far. */
   Scope reach(Hash id) {
     for (int i = 0; i < visited.size(); i++) {
@@ -291,6 +298,10 @@ final class Transaction {
   /** Whether the ledger has less room than this declares. */
   boolean mayLackRoom() {
     return cut.unitsLeft() < limit.room();
+  }
+
+  boolean hasFaulted() {
+    return !notices.isEmpty();
   }
 
   boolean lackedRoom() {

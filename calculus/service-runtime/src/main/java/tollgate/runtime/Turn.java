@@ -3,11 +3,13 @@ package tollgate.runtime;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Type;
@@ -20,9 +22,9 @@ import tollgate.runtime.value.Value;
 
 /**
  * The next thing that a service has to do by itself. Its timers fire in order, and an upgrade takes
- * its place among them. Once it has ended and those due by then have fired, {@code on end} runs.
- * Then all that it holds goes home in slices, which run none of its code, and last its accounts and
- * its balance go to its heir.
+ * its place among them. Once it has ended and those due by then have fired, and those that are
+ * {@link Outliving} it are settled, {@code on end} runs. Then all that it holds goes home in
+ * slices, which run none of its code, and last its accounts and its balance go to its heir.
  */
 final class Turn {
   private static final Gate TIMERS_KEEP_TO_CAPACITY = Gate.since(7);
@@ -31,6 +33,9 @@ final class Turn {
   static final Gate OTHERS_CHOOSE_NO_BRANCH = Gate.since(8);
 
   private static final int SLICE_TICKS = 100_000;
+
+  /** What an else that runs at the end may do beyond the work of its timer's method. */
+  private static final int TELLING_TICKS = 32_000;
 
   /** No one pays for a turn that is put off, so it is tried less often the later it is. */
   private static final int RETRY_SHARE = 4;
@@ -110,21 +115,58 @@ final class Turn {
     long untilMs = Math.min(cut.timeMs, service.endMs());
     long upgradeMs = posted == null ? Charter.NEVER : posted.dueMs();
     if (entry != null && timer != null && timer.dueMs() <= Math.min(untilMs, upgradeMs)) {
-      state.remove(entry.key());
-      cut.count(Prices.rowTicks(timer.arguments().size()));
-      Transaction firing = fire(entry);
-      if (isHeldUp(firing)) {
-        state.put(entry.key(), entry.value());
-        return putOff(firing, timer.dueMs());
-      }
-      clock.goOnFrom(firing.nowIn(service.id()));
-      return Optional.of(firing.finish(Progress.Phase.LATER));
+      lift(entry, timer);
+      return conclude(fire(entry), entry, timer.dueMs());
     }
     if (posted != null && upgradeMs <= untilMs) {
       return Optional.of(upgrade(posted));
     }
     Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
-    return end();
+    List<OwedElse> owed = entry == null ? List.of() : cut.owedElses(service);
+    return entry == null || timer == null || owed.isEmpty()
+        ? end()
+        : settle(entry, timer, Outliving.of(timer, service, owed));
+  }
+
+  private void lift(OrderedMap.Entry entry, Layout.Timer timer) {
+    state.remove(entry.key());
+    cut.count(Prices.rowTicks(timer.arguments().size()));
+  }
+
+  private Optional<Result> conclude(Transaction firing, OrderedMap.Entry entry, long dueMs) {
+    if (isHeldUp(firing)) {
+      state.put(entry.key(), entry.value());
+      return putOff(firing, dueMs);
+    }
+    clock.goOnFrom(firing.nowIn(service.id()));
+    return Optional.of(firing.finish(Progress.Phase.LATER));
+  }
+
+  /** For the first timer past the end. */
+  private Optional<Result> settle(OrderedMap.Entry entry, Layout.Timer timer, Outliving fate) {
+    lift(entry, timer);
+    cut.countLoad(service);
+    OwedElse late = fate.late();
+    if (late != null) {
+      Transaction firing = firingOf(timer, service.endMs(), TELLING_TICKS);
+      firing.accounts.release(timer.arguments(), service.id(), entry.key());
+      run(scope -> Evaluator.callElse(firing, scope, late, fate.frame()), firing, cut.unitsLeft());
+      if (!firing.hasFaulted() || !fate.keepsItsTurn() || isHeldUp(firing)) {
+        return conclude(firing, entry, service.endMs());
+      }
+      firing.abandon();
+    }
+    if (!fate.keepsItsTurn()) {
+      Transaction dropping = prepaid(service.id(), charter.payer(), Cost.ZERO);
+      sendHome(entry, dropping);
+      return Optional.of(dropping.finish(Progress.Phase.LATER));
+    }
+    if (timer.dueMs() <= cut.timeMs) {
+      return conclude(fire(entry), entry, timer.dueMs());
+    }
+    state.put(entry.key(), entry.value());
+    nextMs = timer.dueMs();
+    return Optional.empty();
   }
 
   private Optional<Result> end() {
@@ -180,15 +222,25 @@ final class Turn {
 
   private Transaction attempt(OrderedMap.Entry entry, Transaction.Lack lack) {
     Layout.Timer timer = Layout.Timer.of(entry.value());
-    Routine method = service.timed(timer.method());
-    Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
-    Transaction firing = prepaid(timer.cause(), timer.payer(), held);
-    firing.dueMs = timer.dueMs();
-    firing.beginTurn(service.id(), clock.nowMs(timer.dueMs()));
+    Transaction firing = firingOf(timer, timer.dueMs(), 0);
     firing.lack = lack;
     Value arguments = firing.accounts.release(timer.arguments(), service.id(), entry.key());
     boolean isLimited = lack != Transaction.Lack.ROOM && cut.has(TIMERS_KEEP_TO_CAPACITY);
-    run(method, arguments, firing, isLimited ? cut.unitsLeft() : Long.MAX_VALUE);
+    run(
+        service.timed(timer.method()),
+        arguments,
+        firing,
+        isLimited ? cut.unitsLeft() : Long.MAX_VALUE);
+    return firing;
+  }
+
+  private Transaction firingOf(Layout.Timer timer, long dueMs, long moreTicks) {
+    long work = service.timed(timer.method()).cost().work() + moreTicks;
+    Transaction firing =
+        prepaid(timer.cause(), timer.payer(), new Cost(timer.steps(), timer.room(), work));
+    firing.dueMs = dueMs;
+    firing.isPastTheEnd = timer.dueMs() > service.endMs();
+    firing.beginTurn(service.id(), clock.nowMs(dueMs));
     return firing;
   }
 
@@ -203,10 +255,17 @@ final class Turn {
 
   private void run(Routine routine, Value arguments, Transaction transaction, long growthUnitsMax) {
     Value[] given = ((Value.Items) arguments).items();
+    run(
+        scope -> Evaluator.call(transaction, scope, routine, given, null),
+        transaction,
+        growthUnitsMax);
+  }
+
+  private void run(Consumer<Scope> code, Transaction transaction, long growthUnitsMax) {
     transaction.attempt(
         () -> {
           Scope scope = transaction.visit(service);
-          Evaluator.call(transaction, scope, routine, given, null);
+          code.accept(scope);
           if (transaction.hasSetLateTimer && scope.state().isOver()) {
             transaction.hasSetDoomedTimers = true;
             throw new Fault(Fault.Reason.NO_ROOM, "the end would drop every timer that it set");
@@ -223,15 +282,18 @@ final class Turn {
         entry != null && ticks < SLICE_TICKS;
         entry = state.ceiling(Layout.CONTENTS)) {
       state.remove(entry.key());
-      Layout.Kept kept = Layout.Kept.in(entry, service.service());
-      transaction.accounts.refund(kept.depositor(), kept.steps(), kept.room(), service.id());
-      ticks +=
-          Prices.rowTicks(
-              transaction.accounts.release(kept.value(), service.id(), entry.key()).size());
+      ticks += Prices.rowTicks(sendHome(entry, transaction).size());
     }
     cut.count(ticks);
     cut.countLoad(service);
     return transaction.finish(Progress.Phase.LATER);
+  }
+
+  /** Refunds all that a removed entry held, and returns its value. */
+  private Value sendHome(OrderedMap.Entry entry, Transaction transaction) {
+    Layout.Kept kept = Layout.Kept.in(entry, service.service());
+    transaction.accounts.refund(kept.depositor(), kept.steps(), kept.room(), service.id());
+    return transaction.accounts.release(kept.value(), service.id(), entry.key());
   }
 
   /** The service's own deposit opens the heir's purse and accounts, if it must. */

@@ -263,7 +263,7 @@ class ServiceEndTest {
           private method batch() {
             batch() at now() + 100_000 from fuel else {
               endAt(1_500_000)
-              batch() at now() + 100_000 from fuel else emit("lost")
+              batch() at now() + 100_000 from fuel else { if (now() < 1_500_000) { emit("lost") } }
             }
           }
         }""";

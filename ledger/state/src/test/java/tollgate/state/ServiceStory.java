@@ -84,6 +84,7 @@ final class ServiceStory {
   Published deployAsOldBytes(String label, String rest) {
     String source = sourceOf(label, rest);
     Program bare = ((Compilation.Compiled) ServiceCompiler.compile(source, null)).program();
+    sources.put(label + ".rho", source);
     proved.put(source, Checker.check(ProgramCodec.encode(bare)).orThrow());
     Published service = new Published(label, entry(0, source, List.copyOf(given.values())));
     assertThat(run(service.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);

@@ -11,6 +11,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
+import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
@@ -72,6 +73,20 @@ final class Activation {
               || EndMoves.afterStart(party.code()));
     } catch (Exit _) {
       return new Model.Effect(true, steps, 0);
+    }
+    newEnds.forEach((service, endMs) -> service.endMs = endMs);
+    return new Model.Effect(false, steps, events);
+  }
+
+  Model.Effect runElse(Model.Party party, LateElse late) {
+    turning = party;
+    frame = new Frame(party, late.caller(), late.slots().toArray());
+    try {
+      eval(late.place().otherwise());
+    } catch (Exit exit) {
+      if (exit.result == null) {
+        return new Model.Effect(true, steps, 0);
+      }
     }
     newEnds.forEach((service, endMs) -> service.endMs = endMs);
     return new Model.Effect(false, steps, events);
@@ -438,7 +453,19 @@ final class Activation {
       neededUntilMs = Math.max(neededUntilMs, filedMs);
     }
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
-    frame.party().timers.add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor));
+    LateElse late =
+        OwedElse.in(frame.party().call.instance().program().program()).stream()
+            .filter(it -> it.timer().equals(timer))
+            .map(it -> new LateElse(it, Arrays.asList(frame.slots().clone()), frame.caller()))
+            .findFirst()
+            .orElse(null);
+    if (late != null && late.place().onlyTells() && timer.fuel() == null) {
+      price += Math.max(0, late.place().stepsToTell() - method.cost().steps());
+    }
+    frame
+        .party()
+        .timers
+        .add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor, price, late));
     return Values.UNIT;
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -37,7 +38,15 @@ final class Model {
 
   record Row(Object value, Hash depositor) {}
 
-  record Timer(long dueMs, long askedMs, Routine method, List<Object> arguments, Hash payer) {}
+  /** It holds so many tokens. */
+  record Timer(
+      long dueMs,
+      long askedMs,
+      Routine method,
+      List<Object> arguments,
+      Hash payer,
+      long tokens,
+      LateElse late) {}
 
   /** A service, or a block while it runs. */
   static final class Party {
@@ -203,7 +212,7 @@ final class Model {
     }
     for (Timer timer : party.timers) {
       held.addAll(timer.arguments());
-      held.add(Coins.tokens(tokens(Prices.timer(timer.method().signature())), timer.payer()));
+      held.add(Coins.tokens(timer.tokens(), timer.payer()));
     }
     return held;
   }
@@ -226,6 +235,10 @@ final class Model {
         party.timers.remove(next);
         begin(next.dueMs());
         attempt(party, next.method(), next.arguments(), next.payer());
+      } else if (next != null && timeMs >= party.endMs) {
+        if (!settle(id, next)) {
+          return;
+        }
       } else {
         if (timeMs >= party.endMs) {
           party.isEnding = true;
@@ -236,6 +249,31 @@ final class Model {
         return;
       }
     }
+  }
+
+  /** For a timer past the end. Returns false if it waits for its turn. */
+  private boolean settle(Hash id, Timer timer) {
+    LateElse late = timer.late();
+    boolean keepsTurn = late != null && !late.place().onlyTells();
+    int position = services.get(id).timers.indexOf(timer);
+    services.get(id).timers.remove(position);
+    services.get(id).isEnding = true;
+    if (late != null && late.runs()) {
+      Party party = services.get(id);
+      begin(party.endMs);
+      Effect effect = attempt(party, timer.payer(), it -> it.runElse(party, late));
+      keepsTurn &= effect.isAborted();
+      gainTokens(timer.payer(), keepsTurn ? effect.steps() : 0);
+    }
+    boolean waits = keepsTurn && timer.dueMs() > timeMs;
+    if (waits) {
+      services.get(id).timers.add(position, timer);
+    } else if (keepsTurn) {
+      begin(timer.dueMs());
+      attempt(services.get(id), timer.method(), timer.arguments(), timer.payer());
+    }
+    services.get(id).isEnding = false;
+    return !waits;
   }
 
   private void begin(long sinceMs) {
@@ -275,6 +313,10 @@ final class Model {
   }
 
   private Effect attempt(Party party, Routine routine, List<Object> arguments, Hash payer) {
+    return attempt(party, payer, it -> it.run(party, routine, arguments));
+  }
+
+  private Effect attempt(Party party, Hash payer, Function<Activation, Effect> code) {
     var oldServices = new LinkedHashMap<>(services);
     oldServices.replaceAll((_, each) -> each.copy());
     var oldWorth = new HashMap<>(worth);
@@ -284,7 +326,7 @@ final class Model {
     if (party.service != null) {
       services.put(party.call.id(), party);
     }
-    Effect effect = new Activation(this, payer).run(party, routine, arguments);
+    Effect effect = code.apply(new Activation(this, payer));
     if (effect.isAborted()) {
       services = oldServices;
       worth = oldWorth;

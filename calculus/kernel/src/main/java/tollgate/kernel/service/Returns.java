@@ -1,4 +1,4 @@
-package tollgate.compiler;
+package tollgate.kernel.service;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,20 +8,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Program;
-import tollgate.kernel.service.Routine;
-import tollgate.kernel.service.Service;
-import tollgate.kernel.service.Subterms;
-import tollgate.kernel.service.Term;
 
 /** Finds where a {@code return} does more than stop. */
-final class Returns {
+public final class Returns {
   private Returns() {}
 
   /**
    * The terms where it would skip the rest of a method, and other code could tell: a caller that
    * goes on, or an {@code on end} that reads the state.
    */
-  static Set<Term> seen(Program program, boolean endSeesState) {
+  public static Set<Term> seen(Program program, boolean endSeesState) {
     Service service = Objects.requireNonNull(program.service());
     List<Routine> routines = new ArrayList<>(service.methods());
     routines.add(Objects.requireNonNull(program.direct()).entry());

@@ -1,0 +1,116 @@
+package tollgate.runtime;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.OwedElse;
+import tollgate.kernel.service.Term;
+import tollgate.machine.edition.Gate;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+
+/**
+ * What becomes of a timer that its service's end comes before, if its {@link OwedElse else is
+ * owed}. It takes that {@code else} at the end if it only tells, or if the timer renews itself, so
+ * that no period is charged after a cancellation. Any other {@code else} was written for the moment
+ * of setting, and could pay what has been paid since. Its timer keeps its turn instead.
+ *
+ * @param late the {@code else} to run, if there is one
+ * @param keepsItsTurn whether the timer runs at its own time, unless that {@code else} has run.
+ *     None does for the sake of an event, since the turn could move money
+ */
+record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
+  /**
+   * What an {@code else} sees of the routine that it stands in.
+   *
+   * @param slots null where a value is not known
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Frame(Value[] slots, @Nullable Hash caller) {
+    static final Frame NONE = new Frame(new Value[0], null);
+  }
+
+  /** Before, every such timer was dropped. */
+  static final Gate IS_OWED_A_TURN = Gate.since(8);
+
+  /** No deposit covers them, so they may weigh no more than the timer's least one. */
+  private static final int LOCALS_BYTES_MAX = 256;
+
+  /**
+   * What a timer keeps of the place that sets it. That is nothing if its {@code else} is not owed,
+   * and otherwise the program's hash, the place's index, its locals if they can be kept, and its
+   * caller if it has one.
+   */
+  static Value originOf(Deployed service, List<OwedElse> all, int index, Frame frame) {
+    if (index < 0) {
+      return Value.Items.UNIT;
+    }
+    Value[] locals =
+        IntStream.of(all.get(index).locals()).mapToObj(it -> frame.slots[it]).toArray(Value[]::new);
+    Value kept = Value.Items.tuple(locals);
+    boolean canBeKept =
+        kept.size() <= LOCALS_BYTES_MAX && Stream.of(locals).noneMatch(Stack.class::isInstance);
+    return Value.Items.tuple(
+        Value.of(service.program().hash()),
+        new Value.Int(index),
+        canBeKept ? kept : Value.Items.UNIT,
+        frame.caller == null ? Value.of("") : Value.of(frame.caller));
+  }
+
+  /** The code in force decides, as it does what the timer's turn is. */
+  static Outliving of(Layout.Timer timer, Deployed service, List<OwedElse> all) {
+    Value[] origin = timer.origin() == null ? null : ((Value.Items) timer.origin()).items();
+    if (origin != null && origin.length == 0) {
+      return withNoElse(false);
+    }
+    if (origin != null && service.program().hash().equals(Scope.addressOf(origin[0]))) {
+      OwedElse place = all.get((int) ((Value.Int) origin[1]).value());
+      Value[] slots = new Value[place.setter().slots()];
+      Value[] locals = ((Value.Items) origin[2]).items();
+      int[] used = place.locals();
+      for (int i = 0; i < locals.length; i++) {
+        slots[used[i]] = locals[i];
+      }
+      return of(place, new Frame(slots, Scope.addressOf(origin[3])));
+    }
+    // Earlier rules or earlier code set it. Of a chain's timers, all but the first are renewals.
+    List<OwedElse> places =
+        all.stream()
+            .filter(it -> service.timerNumber(it.timer().method()) == timer.method())
+            .toList();
+    List<OwedElse> renewals = places.stream().filter(OwedElse::renews).toList();
+    List<OwedElse> likely = renewals.isEmpty() ? places : renewals;
+    return likely.size() == 1
+        ? of(likely.getFirst(), frameIn(timer, likely.getFirst()))
+        : withNoElse(!likely.stream().allMatch(OwedElse::onlyTells));
+  }
+
+  private static Outliving of(OwedElse place, Frame frame) {
+    boolean hasLocals = IntStream.of(place.locals()).allMatch(it -> frame.slots[it] != null);
+    return hasLocals && (place.onlyTells() || (place.renews() && !place.skipsCode()))
+        ? new Outliving(place, frame, !place.onlyTells())
+        : withNoElse(!place.onlyTells());
+  }
+
+  private static Outliving withNoElse(boolean keepsItsTurn) {
+    return new Outliving(null, Frame.NONE, keepsItsTurn);
+  }
+
+  /** It has the locals that were passed to the timer as they were, or were its time. */
+  private static Frame frameIn(Layout.Timer timer, OwedElse place) {
+    Term.Schedule term = place.timer();
+    Value[] given = ((Value.Items) timer.arguments()).items();
+    Value[] slots = new Value[place.setter().slots()];
+    if (term.timeMs() instanceof Term.Local(int slot)) {
+      slots[slot] = new Value.Int(timer.dueMs());
+    }
+    for (int i = 0; i < given.length; i++) {
+      if (term.arguments().get(i) instanceof Term.Local(int slot)) {
+        slots[slot] = given[i];
+      }
+    }
+    return new Frame(slots, null);
+  }
+}
