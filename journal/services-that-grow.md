@@ -23,7 +23,7 @@ Two upgrades that are posted together can each be sound, and close a circle betw
 - An old method keeps its published cost, and a call of an upgradable partner costs that partner's whole ceiling. In our first tests no old view could afford one. So a new import mostly serves new methods.
 - A public method that takes a member can abort, so a timer must run a private one.
 - A new column cannot be a stack: an empty one has no home.
-- A widened row needs room, so in a full ledger a call that only rewrites an old row can abort. Timers and ends have paid for their room, and still run.
+- A widened row needs room, so in a full ledger [an old row stays on its old deposit](bugs/full-ledger-aborts-a-rewrite.md) while its contents fit that.
 
 ## What a tester tried
 

@@ -16,4 +16,20 @@ The end is final in `on end`, and after `on start` if no method calls `endAt` an
 Everywhere else `DroppedTimers` allows only an `else` that does what the end does anyway. `on end` already runs exactly once, so the work has a place to go.
 The check is not applied to an import's source, or no one could withdraw from a service that has the flaw.
 
-**The model.** The soundness model had come to ask `TimedMethods`, as the machine does, so a mistake there would have passed in both. It now has its own walk, `EndMoves`.
+## Code that is stored already
+
+The compiler's refusal does nothing for bytes that 0.7.0 built. For those the ledger must choose, and each single rule robs some plausible program:
+
+| Rule | Whom it robs |
+|---|---|
+| Drop the timer | A worker whose payroll pays the rest in its `else` |
+| Always give the turn | A subscriber who has cancelled, and is charged one more period |
+| Always run the `else` | An owner whose `settle(id) at t else deposit(...)` was settled meanwhile. A turn is written to find that there is nothing to do, and an `else` is not |
+
+So a timer that renews itself from a stack takes its `else`, which is what 0.7.0's manual promised: "the `else` runs once the stack has too little, or the service has ended". Its own held steps cover that code. An `else` that only emits can rob no one, and runs too. Every other timer keeps its turn, since its `else` shows that its author wanted the work done whatever the end. A program that wrote such an `else` and also counted on the drop now gets that turn. No rule can serve both, since their bytes are alike.
+
+`OwedElse` tells which `else` does more than stop, for the compiler and the ledger alike. [The bug's file](bugs/early-end-drops-a-stored-timer.md) has the exact rule.
+
+## The model
+
+The soundness model had come to ask `TimedMethods`, as the machine does, so a mistake there would have passed in both. It now has its own walk, `EndMoves`. It settles timers past the end by itself too, but asks `OwedElse` what kind each is.

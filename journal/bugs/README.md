@@ -8,7 +8,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [A few ways to lose a deadline or lock money remain](losses-that-remain.md) | none | none |
 | [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | none |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
@@ -94,6 +93,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The command signed other arguments than were typed](arguments-not-as-typed.md) | `commands/date-as-subtraction`, `commands/commas-split-amounts`, `commands/repeats-dropped`, `commands/java-surrogate`, `clients/arguments-rewritten` | [`LiteralsTest`](../../calculus/prover/src/test/java/tollgate/prover/LiteralsTest.java), [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`OneValidatorsWordTest.halfASurrogatePairIsNotSigned`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A nearly full ledger refuses payments by `atomic` blocks](atomic-payments-need-room.md) | none | [`ServiceCallsTest.aBlockThatOnlyPaysMayUseTheRoomThatIsKeptForCalls`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
+| [In a full ledger, a call that rewrote an old row aborted](full-ledger-aborts-a-rewrite.md) | none | [`GrowingServicesTest.norACallThatRewritesOne`](../../ledger/state/src/test/java/tollgate/state/GrowingServicesTest.java) |
 | [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | [`LoadCommandTest.aValidatorThatReportsAForkIsAViolation`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
 | [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
@@ -168,6 +168,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A node took a dropped idle connection for a failed source](dead-kept-connection-fails-a-source.md) | none | [`ApiQueryTest.onlyARequestThatAKeptConnectionDroppedIsSentAgain`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java) |
 | [A stranger's empty call let a deadline beat a timely one](deadline-beats-a-timely-call.md) | `deadline-beats-a-timely-call` | [`LateCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [A deadline beat a timely call that came by an open name](deadline-beats-a-call-on-an-open-name.md) | none | [`LateOpenCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateOpenCallsTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A validator whose disk had hung or filled was not counted as out](deaf-validator-not-counted.md) | none | [`WhoIsOutTest.soIsOneWhoseDiskHangsThoughItStillSends`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
@@ -371,6 +372,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Accounts could come to own only each other, and were locked](owners-close-a-circle.md) | none | [`OwnerCirclesTest`](../../ledger/state/src/test/java/tollgate/state/OwnerCirclesTest.java) |
 | [A timer's `else return` told its caller nothing](timer-else-still-lost.md) | `timer-else-still-lost` | [`TimerElseTest.norMayItReturnEarlyToACallerThatGoesOn`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
+| [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [`upgrade --withdraw` exits with 0 though the new code already runs](late-withdrawal-says-nothing.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |

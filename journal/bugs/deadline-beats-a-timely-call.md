@@ -18,4 +18,4 @@ The refusal is `no-room`, with a text that says what to write, because clients o
 **Through other contracts.** A model tester put a forwarder before the escrow, and lost the 5,000 again. A contract now records at its start whether its imports lead to a deadline. Every step of a call to such a contract counts, since the proof does not say which come first.
 A refusal at the call alone would have been a new loss: a forwarder could take money by a cheap name, and never be called on a dear one. So such a forwarder is refused at its own start. At first that looked only at the fixed part of a price, and a model tester locked 777 tokens behind a name that is priced by its argument. Any such price is now refused too. An import that is merely upgradable does not count for this. Walking the imports at each call was rejected, because a refused call is free and would load up to a chain of programs.
 
-**Left.** A forwarder from before rules 8 has no such record. A caller's own loop before it is refused, but its own loops are not counted, or its money could be locked. Nor does the estimate see work on large values that the call builds or is sent, or a way through an open name or the registry.
+**Left.** A forwarder from before rules 8 has no such record. A caller's own loop before it is refused, but its own loops are not counted, or its money could be locked. Nor does the estimate see work on large values that the call builds or is sent. [Open names and the registry](deadline-beats-a-call-on-an-open-name.md) were added later.

@@ -11,6 +11,6 @@
 
 **Fix.** Under rules 8 a timer past an end that can no longer move takes its `else`, and so does any that `on end` sets. Where the end can still move, the prover refuses an `else` that does more than stop. [The decision](../timers-and-the-end.md) has the other options.
 
-**What remains.** Bytes that were built earlier, with such an `else` and a method that calls `endAt`, [keep the flaw](old-bytes-keep-their-flaws.md). For them rules 7's repair stays: a turn that sets a timer, and leaves the end in the past and no timer due by it, is undone and runs again with the `else`.
+**Bytes that were built earlier,** with such an `else` and a method that calls `endAt`, get [their timers settled at the end](early-end-drops-a-stored-timer.md). For them rules 7's repair stays: a turn that sets a timer, and leaves the end in the past and no timer due by it, is undone and runs again with the `else`.
 
 **Changed test.** `andThoughAnotherIsLateBesideIt` was expected to fail, and its source is now refused. `TimerElseTest` has that refusal, and two late timers under a fixed end.

@@ -53,7 +53,7 @@ final class Launcher {
             instance.labels(),
             deposit.growth(),
             cut.has(Ways.ARE_KNOWN) && !instance.labels().isEmpty()
-                ? Ways.onwardOf(code.profile().detour(), deployment.imports())
+                ? Ways.onwardOf(code.profile(), deployment.imports())
                 : null);
     run.addNames(instance.labels().size());
     if (cut.has(IGNORES_SOURCE) && !deployment.hasBoundPurse() && code.flow().restsOnSource()) {

@@ -339,6 +339,11 @@ public final class Machine {
     return Optional.of(conflicts);
   }
 
+  /** Whether a message on one of these could reach a deadline, or that is not known by a mark. */
+  public boolean leadToDeadlines(List<Header.Open> opens, long loadTicksMax) {
+    return new OpenWays(state, loadTicksMax).leadToDeadlines(opens);
+  }
+
   /** A count that grows by the work of each load. A cut starts it afresh. */
   public long loadTicks() {
     return state.ticks();

@@ -14,6 +14,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Intents;
 import tollgate.machine.state.Reserves;
+import tollgate.machine.value.Detour;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Profile;
 import tollgate.machine.value.Value;
@@ -119,10 +120,10 @@ public record Need(
     return (isDirect || !header.imports().isEmpty()) && header.publications().isEmpty();
   }
 
-  /** About the most work that its own code may do before it sends to an import. */
-  long detourTicks() {
+  /** About the most work that a part of its own code may do. */
+  long ticksOf(Detour detour) {
     long loopSteps =
-        switch (profile.detour().loop()) {
+        switch (detour.loop()) {
           case NONE -> 0;
           case PROVED -> instance.bound();
           case FUNDED ->
@@ -130,8 +131,8 @@ public record Need(
                   .mapToLong(claim -> Math.min(claim.amount(), Integer.MAX_VALUE))
                   .sum();
         };
-    long valueBytes = profile.detour().largeUses() == 0 ? 0 : largestArgumentOf(instance);
-    return profile.detour().ticks(loopSteps, valueBytes);
+    long valueBytes = detour.largeUses() == 0 ? 0 : largestArgumentOf(instance);
+    return detour.ticks(loopSteps, valueBytes);
   }
 
   private static long largestArgumentOf(Instance instance) {

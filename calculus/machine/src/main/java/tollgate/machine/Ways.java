@@ -2,11 +2,15 @@ package tollgate.machine;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.flow.Outlets.Reach;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Detour;
 import tollgate.machine.value.Onward;
+import tollgate.machine.value.Profile;
 
 /**
  * Tells whether a run could outlast its first slice on its way to a contract with deadlines. Only a
@@ -31,41 +35,68 @@ public final class Ways {
   public static boolean mayBeLate(Need need, Publication imported) {
     Onward onward = imported.author().onward();
     boolean isRelayed = onward != null && onward.isTimed();
+    long ownTicks = need.ticksOf(need.profile().detour());
     long allSteps = Detour.ticksOf(need.instance().bound());
     long ticks =
-        isRelayed || need.profile().detour().passesAnImportOn()
-            ? Math.max(need.detourTicks(), allSteps + need.profile().detour().checkTicks())
-            : need.detourTicks();
+        isRelayed || need.profile().passesAnImportOn()
+            ? Math.max(ownTicks, allSteps + need.profile().detour().checkTicks())
+            : ownTicks;
     return ticks + checkTicksIn(imported) > TICKS_MAX && leadsToDeadlines(imported);
   }
 
   /**
-   * Whether it publishes a name whose calls could be late by its own work. Such a contract must not
-   * start, since it could take money in by one name and never be called on the one that pays out.
+   * Whether it takes calls that could be late by its own work. Such a contract must not start,
+   * since it could take money in by one name and never be called on the one that pays out.
    */
   public static boolean makesCallersLate(Need need, Publication imported) {
-    List<Header.Publication> published =
-        need.instance().program().program().header().publications();
-    Onward onward = onwardOf(need.profile().detour(), List.of(imported));
-    return onward != null
-        && onward.isTimed()
-        && published.stream()
-            .flatMap(it -> it.type().shapes().stream())
-            .anyMatch(
-                it ->
-                    !it.toll().terms().isEmpty()
-                        || Detour.ticksOf(it.toll().constant()) + onward.checkTicks()
-                            > RELAY_TICKS_MAX);
+    Onward onward = onwardOf(need.profile(), List.of(imported));
+    return onward != null && onward.isTimed() && hasDearName(need, onward.checkTicks());
   }
 
-  static @Nullable Onward onwardOf(Detour own, List<Publication> imports) {
+  /** Where else than to its imports a deployment may send once its first slice is over. */
+  public static Reach lateReachOf(Need need) {
+    Profile profile = need.profile();
+    return ifLate(need, profile.outlets().ofRoot(), profile.rootWork())
+        .or(ifLate(need, profile.outlets().later(), profile.allWork()));
+  }
+
+  /** The same as {@link #makesCallersLate}, if one of its open names leads to deadlines. */
+  public static boolean mayMakeCallersLate(Need need) {
+    Header header = headerOf(need);
+    return need.profile().outlets().later() != Reach.NONE
+        && !header.opens().isEmpty()
+        && !header.publications().isEmpty()
+        && hasDearName(need, need.profile().allWork().checkTicks());
+  }
+
+  private static Reach ifLate(Need need, Reach reach, Detour before) {
+    return reach != Reach.NONE && need.ticksOf(before) > TICKS_MAX ? reach : Reach.NONE;
+  }
+
+  private static boolean hasDearName(Need need, long checkTicks) {
+    Header header = headerOf(need);
+    return Stream.concat(
+            header.publications().stream().map(Header.Publication::type),
+            header.opens().stream().map(Header.Open::type))
+        .flatMap(it -> it.shapes().stream())
+        .anyMatch(
+            it ->
+                !it.toll().terms().isEmpty()
+                    || Detour.ticksOf(it.toll().constant()) + checkTicks > RELAY_TICKS_MAX);
+  }
+
+  private static Header headerOf(Need need) {
+    return need.instance().program().program().header();
+  }
+
+  static @Nullable Onward onwardOf(Profile own, List<Publication> imports) {
     if (!own.passesAnImportOn()) {
       return null;
     }
     OptionalLong checkTicks =
         imports.stream()
             .filter(Ways::isTimed)
-            .mapToLong(it -> own.checkTicks() + checkTicksIn(it))
+            .mapToLong(it -> own.allWork().checkTicks() + checkTicksIn(it))
             .max();
     return new Onward(
         imports.stream().anyMatch(Ways::leadsToDeadlines),
@@ -78,13 +109,17 @@ public final class Ways {
     return name.author().code().profile().hasDeadlines() || (onward != null && onward.isTimed());
   }
 
-  /** Where a contract from before rules 8 passes calls on is not known. */
+  /** Anyone may come to listen on the open names that a contract sends on. */
   private static boolean leadsToDeadlines(Publication name) {
-    Onward onward = name.author().onward();
     return name.mayHaveDeadlines()
-        || (onward == null
-            ? name.author().code().profile().detour().passesAnImportOn()
-            : onward.meetsDeadlines());
+        || importsLeadToDeadlines(name.author())
+        || name.author().code().profile().outlets().later() != Reach.NONE;
+  }
+
+  /** That is not recorded of a contract from before rules 8, or of one that publishes nothing. */
+  static boolean importsLeadToDeadlines(Author author) {
+    Onward onward = author.onward();
+    return onward == null ? author.code().profile().passesAnImportOn() : onward.meetsDeadlines();
   }
 
   private static long checkTicksIn(Publication name) {

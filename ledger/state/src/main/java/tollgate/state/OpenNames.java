@@ -13,13 +13,15 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.machine.Machine;
+import tollgate.machine.Ways;
 import tollgate.machine.edition.Gate;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Refusal;
 
 /**
  * Compares the types that one merge's programs declare for open names with those in use. Where only
- * rules 4 have parked terms, the type is read off one, which may be heavy. No one has paid yet.
+ * rules 4 have parked terms, the type is read off one, which may be heavy. No one has paid yet. The
+ * same ration covers the search for deadlines that {@link LateCalls} could miss.
  */
 final class OpenNames {
   private static final Gate LIMITS_LOADS = Gate.since(5);
@@ -36,37 +38,56 @@ final class OpenNames {
    */
   private static final long CUT_TICKS_MAX = 1 << 22;
 
+  /** A search for deadlines, beyond its loads. */
+  private static final long SEARCH_TICKS = 1 << 14;
+
   private static final Refusal TOO_HEAVY =
       new Refusal.NoRoom("reading all that waits on the open names that this program declares");
 
   private final Machine machine;
   private final boolean isLimited;
+  private final boolean knowsWays;
   // The types that this cut's accepted deployments give to open names, by name and arity.
   private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
   private final Set<Data> lookedAt = new TreeSet<>();
+  // Those that this cut's accepted programs with deadlines declare. They have yet to listen.
+  private final Set<Data> timed = new TreeSet<>();
   private final long[] ticksUsed = new long[2];
 
   OpenNames(Books books) {
     this.machine = books.machine();
     this.isLimited = books.has(LIMITS_LOADS);
+    this.knowsWays = books.has(Ways.ARE_KNOWN);
   }
 
   Ruling examine(Candidate candidate) {
     List<Header.Open> opens = opensOf(candidate);
     int share = candidate.cutsWaited() == 0 ? 0 : 1;
+    Refusal ifTimed =
+        knowsWays && !opens.isEmpty() ? LateCalls.refusalByOpenNames(candidate) : null;
     if (isLimited
         && ticksUsed[share] > CUT_TICKS_MAX
-        && !opens.stream().allMatch(open -> lookedAt.contains(open.name()))) {
+        && (ifTimed != null || !opens.stream().allMatch(open -> lookedAt.contains(open.name())))) {
       return DELAY;
     }
     long start = machine.loadTicks();
     Ruling ruling = examine(opens, isLimited ? start + PROGRAM_TICKS_MAX : Long.MAX_VALUE);
+    if (ruling == ACCEPT && ifTimed != null) {
+      ticksUsed[share] += SEARCH_TICKS;
+      boolean isTimed =
+          opens.stream().anyMatch(open -> timed.contains(open.name()))
+              || machine.leadToDeadlines(opens, start + PROGRAM_TICKS_MAX);
+      ruling = isTimed ? new Ruling.Refuse(ifTimed) : ACCEPT;
+    }
     ticksUsed[share] += machine.loadTicks() - start;
     return ruling;
   }
 
   void onAccepted(Candidate candidate) {
     for (Header.Open open : opensOf(candidate)) {
+      if (candidate.need() != null && candidate.need().profile().hasDeadlines()) {
+        timed.add(open.name());
+      }
       for (Shape shape : open.type().shapes()) {
         declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
       }

@@ -262,7 +262,7 @@ class ServiceAbuseTest {
               - exchange.cut(story.block(1, "return big.probe(1)", big)).workTicks();
     }
 
-    assertThat(extraTicks[0]).as("800 for each leaf").isLessThan(100 * 800);
+    assertThat(extraTicks[0]).as("800 for each leaf").isBetween(50L * 800, 100L * 800 - 1);
     assertThat(extraTicks[1] - extraTicks[0]).isGreaterThan(200_000);
   }
 }

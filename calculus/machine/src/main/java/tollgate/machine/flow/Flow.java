@@ -31,6 +31,7 @@ public final class Flow {
   final Set<Node> rootLoops;
   private final boolean isUpgradable;
   private final boolean importsUpgradable;
+  Outlets outlets = new Outlets(Outlets.Reach.NONE, Outlets.Reach.NONE);
   int callerReads;
   boolean hasWidestSend;
   boolean quotesRetirement;
@@ -117,6 +118,10 @@ public final class Flow {
   /** Whether it is a first version or an upgrade. */
   public boolean sharesNames() {
     return isUpgradable || isUpgrade();
+  }
+
+  public Outlets outlets() {
+    return outlets;
   }
 
   /** Who chose the name that a send goes to. */

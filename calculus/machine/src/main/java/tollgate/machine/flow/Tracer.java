@@ -16,6 +16,7 @@ import tollgate.kernel.Program;
 final class Tracer {
   private final Flow flow;
   private final Suppliers suppliers;
+  private final Outlets.Finder outlets;
   private final Site site;
   private final List<Variable> frame;
 
@@ -27,9 +28,15 @@ final class Tracer {
 
   private int callerUses;
 
-  private Tracer(Flow flow, Suppliers suppliers, @Nullable Site outer, List<Variable> captures) {
+  private Tracer(
+      Flow flow,
+      Suppliers suppliers,
+      Outlets.Finder outlets,
+      @Nullable Site outer,
+      List<Variable> captures) {
     this.flow = flow;
     this.suppliers = suppliers;
+    this.outlets = outlets;
     this.site = new Site(outer, captures);
     this.frame = new ArrayList<>(captures);
   }
@@ -45,7 +52,11 @@ final class Tracer {
         .subList(end - program.header().publications().size(), end)
         .forEach(name -> name.isPublished = true);
     Suppliers suppliers = new Suppliers();
-    new Tracer(flow, suppliers, null, header).walk(program.body());
+    Outlets.Finder outlets = new Outlets.Finder(program.header());
+    int firstName = program.header().inputs() + program.header().purses().size();
+    header.subList(firstName, program.header().firstDrawSlot()).forEach(outlets::noteKnown);
+    new Tracer(flow, suppliers, outlets, null, header).walk(program.body());
+    flow.outlets = outlets.finish();
     suppliers.mark(flow);
   }
 
@@ -69,6 +80,7 @@ final class Tracer {
             for (int i = 0; i < fresh.types().size(); i++) {
               Variable name = Variable.newName();
               name.lock = new Lock(name, site);
+              outlets.noteKnown(name);
               set(fresh.slot() + i, name);
             }
             yield walk(fresh.body());
@@ -161,6 +173,7 @@ final class Tracer {
     Variable channel = evaluate(send.channel());
     flow.channels.put(send, channel);
     suppliers.noteSend(site, channel, send.at());
+    outlets.noteSend(channel, site.isRoot());
     if (site.elseOf != null && site.elseOf.channels.equals(List.of(channel))) {
       site.elseOf.fillsInElse = true;
       channel.noteFilledByElse(send.at());
@@ -200,6 +213,7 @@ final class Tracer {
     for (Proc.Bind bind : receive.binds()) {
       Variable channel = evaluate(bind.channel());
       inner.site.channels.add(channel);
+      outlets.noteReceive(channel);
       int arity = bind.patterns().size();
       inner.site.hasFields |= arity > 0;
       for (int i = 0; i < arity; i++) {
@@ -243,7 +257,8 @@ final class Tracer {
   }
 
   private Tracer enter(Body body) {
-    return new Tracer(flow, suppliers, site, body.captures().stream().map(frame::get).toList());
+    return new Tracer(
+        flow, suppliers, outlets, site, body.captures().stream().map(frame::get).toList());
   }
 
   /** Walks a body inside this one, and returns whether it may retire. */
@@ -296,6 +311,7 @@ final class Tracer {
     Variable result = new Variable(expr);
     switch (expr) {
       case Expr.Apply apply -> apply(apply, result);
+      case Expr.Const(Data literal) -> outlets.noteLiteral(result, literal);
       case Expr.Matches matches -> evaluate(matches.target()).flowsInto(result);
       case Expr.Quote quote -> {
         Tracer inner = enter(quote.body());
@@ -371,11 +387,15 @@ final class Tracer {
         result.mayComeFrom(new Origin.Handed());
       }
       case STACK_JOIN -> flow.joinsStacks = true;
-      case LOOKUP ->
-          result.mayComeFrom(
-              operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
-                  ? new Origin.LookedUp(uri)
-                  : new Origin.Handed());
+      case ADD, SUBTRACT -> outlets.noteCounter(result);
+      case STDOUT, STDERR -> outlets.noteKnown(result);
+      case LOOKUP -> {
+        outlets.noteLookUp();
+        result.mayComeFrom(
+            operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
+                ? new Origin.LookedUp(uri)
+                : new Origin.Handed());
+      }
       case EQUAL, NOT_EQUAL -> {
         compare(operands.getFirst(), operands.getLast());
         compare(operands.getLast(), operands.getFirst());

@@ -58,6 +58,10 @@ final class Variable {
     return origin;
   }
 
+  List<Variable> dependents() {
+    return dependents;
+  }
+
   boolean isPassedOn() {
     return isPassedOn;
   }

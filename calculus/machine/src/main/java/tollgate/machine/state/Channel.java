@@ -173,6 +173,15 @@ public final class Channel {
     }
   }
 
+  /** Whether any continuation here passes a test, whatever its key. */
+  public boolean anyWaiting(Predicate<Continuation> test) {
+    Table.Entry entry = anyOn(WAITING);
+    while (entry != null && !test.test((Continuation) termOf(entry))) {
+      entry = table.first(entry.key().next(), 2);
+    }
+    return entry != null;
+  }
+
   public boolean holds(Message message) {
     return table.get(keyAt(MESSAGES, UNKEYED, message.serial())) != null;
   }

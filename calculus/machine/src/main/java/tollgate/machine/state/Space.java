@@ -138,7 +138,8 @@ public final class Space {
     }
   }
 
-  private Channel channel(Port.Id id) {
+  /** Of an open name. */
+  public Channel channel(Port.Id id) {
     return new Channel(
         edition, terms, pager.table(Family.OPEN_NAME.key(id.name())), 0, 0, id.arity());
   }

@@ -3,14 +3,12 @@ package tollgate.machine.value;
 import tollgate.kernel.Op;
 
 /**
- * What a program's own code may do before it sends to an import. That is only its root, unless it
- * passes an import on.
+ * What a program's own code may do before it sends.
  *
- * @param passesAnImportOn whether any code but its root may send to an import
  * @param checkTicks the signatures that this code checks, each place counted once
  * @param largeUses how many places in it use a value of no fixed size
  */
-public record Detour(boolean passesAnImportOn, Loop loop, long checkTicks, long largeUses) {
+public record Detour(Loop loop, long checkTicks, long largeUses) {
   /** What bounds the steps of its loops. */
   public enum Loop {
     /** It has none. */

@@ -1,6 +1,7 @@
 package tollgate.machine.value;
 
 import java.util.BitSet;
+import tollgate.machine.flow.Outlets;
 
 /**
  * What a program can add to the state, read off its code by {@link Profiler}.
@@ -13,7 +14,9 @@ import java.util.BitSet;
  * @param isIsolated whether it meets no other deployment and keeps nothing: it uses only consoles
  *     and its own new names, which it gives to no one, and neither sets a time nor retires
  * @param hasDeadlines whether it sets a timer, or an {@code until} other than {@code now()}
- * @param detour what its own code may do before it sends to an import
+ * @param passesAnImportOn whether any code but its root may send to an import
+ * @param rootWork what it may do before its root sends
+ * @param allWork what its own code may do before any other send
  */
 public record Profile(
     long rootBytes,
@@ -23,4 +26,12 @@ public record Profile(
     boolean mayStay,
     boolean isIsolated,
     boolean hasDeadlines,
-    Detour detour) {}
+    Outlets outlets,
+    boolean passesAnImportOn,
+    Detour rootWork,
+    Detour allWork) {
+  /** What its own code may do before it sends to an import. */
+  public Detour detour() {
+    return passesAnImportOn ? allWork : rootWork;
+  }
+}

@@ -124,15 +124,15 @@ final class Profiler {
         profiler.mayStay,
         !profiler.reachesOut,
         profiler.hasDeadlines,
-        profiler.detour());
+        code.flow().outlets(),
+        profiler.passesAnImportOn,
+        new Detour(Detour.Loop.NONE, profiler.rootCheckTicks, profiler.rootLargeUses),
+        profiler.allWork());
   }
 
-  private Detour detour() {
-    if (!passesAnImportOn) {
-      return new Detour(false, Detour.Loop.NONE, rootCheckTicks, rootLargeUses);
-    }
+  private Detour allWork() {
     Detour.Loop loop = funds ? Detour.Loop.FUNDED : Detour.Loop.PROVED;
-    return new Detour(true, mayLoop ? loop : Detour.Loop.NONE, checkTicks, largeUses);
+    return new Detour(mayLoop ? loop : Detour.Loop.NONE, checkTicks, largeUses);
   }
 
   private void noteWork(long ticks, int uses) {

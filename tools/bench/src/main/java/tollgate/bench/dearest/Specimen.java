@@ -55,6 +55,9 @@ public record Specimen(
   /** What starts a term that is a statement of a service's method. */
   private static final String IN_SERVICE = "METHOD ";
 
+  /** The merge refuses a long loop that sends on a computed name, unless it listens there too. */
+  private static final String HEARS_X = "for (_, _ <- @x) { Nil }";
+
   private static final int TRAITS = 9;
   private static final int BYTES = 60_000;
   private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
@@ -84,7 +87,7 @@ public record Specimen(
           value("x %% {\"a\": 1}", TEXT),
           value("x matches Set(~Int, ~Int ..._)", SET),
           value("x matches {_: Int ..._}", MAP),
-          value("{@x!(i) | @1!(2)}", INTS),
+          new Specimen("match {@x!(i) | @1!(2)} { _ => Nil }", HEARS_X, INTS, BYTES, 8, 2048, 2, 1, false),
           loop(CAUGHT_FAULT, "Nil", INTS, 8),
           loop("keccak!(x, *c)", "Nil", BLOB, BYTES),
           loop("secp!(x, " + SIGNATURE + ", " + KEY + ", *c)", "Nil", BLOB, 40),
@@ -92,7 +95,7 @@ public record Specimen(
           loop("out!(x, x, x, x)", "Nil", QUOTES, BYTES),
           loop("emit(x)", "Nil", WIDE_INTS, BYTES),
           loop("emit(i)", "Nil", INTS, 8),
-          loop("@x!()", "Nil", NESTED, BYTES),
+          loop("@x!()", HEARS_X, NESTED, BYTES),
           loop("@i!()", "Nil", INTS, 8),
           loop("@\"d\"!(x.slice(i, 3000), x.slice(1, i))", "Nil", INTS, BYTES),
           loop("@\"d\"!(x.slice(i, 30000))", "Nil", BLOB, BYTES),

@@ -1,0 +1,66 @@
+package tollgate.machine;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.kernel.Header;
+import tollgate.kernel.Shape;
+import tollgate.machine.flow.Outlets.Reach;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.State;
+import tollgate.machine.value.Code;
+import tollgate.machine.value.Value;
+
+/**
+ * One search for deadlines behind some open names: in the programs that listen there now, and in
+ * those that they pass calls on to. No one has paid for it, so what it cannot finish counts as
+ * found.
+ */
+final class OpenWays {
+  private static final int VISITS_MAX = 256;
+
+  private final State state;
+  private final long loadTicksMax;
+  private final Deque<Header.Open> due = new ArrayDeque<>();
+  private final Set<Hash> programs = new HashSet<>();
+  private int visits;
+
+  OpenWays(State state, long loadTicksMax) {
+    this.state = state;
+    this.loadTicksMax = loadTicksMax;
+  }
+
+  boolean leadToDeadlines(List<Header.Open> opens) {
+    for (due.addAll(opens); !due.isEmpty(); ) {
+      Header.Open open = due.remove();
+      for (Shape shape : open.type().shapes()) {
+        Port.Id port = Port.Id.of(Value.of(open.name()), shape.arity());
+        if (givesUp() || state.space().channel(port).anyWaiting(this::leadsToDeadlines)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean leadsToDeadlines(Continuation listener) {
+    Code code = listener.author().code();
+    Reach reach = code.profile().outlets().later();
+    if (reach == Reach.DECLARED && programs.add(code.programHash())) {
+      due.addAll(code.program().program().header().opens());
+    }
+    return givesUp()
+        || reach == Reach.ANY
+        || code.profile().hasDeadlines()
+        || code.flow().sharesNames()
+        || Ways.importsLeadToDeadlines(listener.author());
+  }
+
+  private boolean givesUp() {
+    return ++visits > VISITS_MAX || state.ticks() > loadTicksMax;
+  }
+}

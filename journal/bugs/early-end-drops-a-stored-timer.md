@@ -1,0 +1,24 @@
+# An early end dropped a stored service's timer, and its `else` with it
+
+- Ids: none
+- Status: fixed
+- Found by: a model tester, trying other inputs of [a fixed kind](late-timer-loses-its-else.md)
+- Test: [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java)
+
+**Seen.** A payroll that 0.7.0 built paid 10 a period, and the rest in its timer's `else`. A call moved its end before the next period, and the worker got 10 of 50.
+
+**Cause.** The compiler now refuses such a source, but the ledger still dropped the timers of bytes that were stored.
+
+**Fix (rules 8).** Before `on end`, the ledger settles each waiting timer whose `else` does more than stop. [The decision](../timers-and-the-end.md#code-that-is-stored-already) says why it has two ways.
+
+| The timer | Gets |
+|---|---|
+| Its `else` only emits events | That `else`, at the end |
+| Sets itself again from a stack | Its `else`, at the end, unless that returns in place of code which has run, or aborts |
+| Any other | Its turn, at its own time. Calls stay refused, and `on end` waits |
+
+A timer now keeps its place in the code, its caller and the locals that its `else` uses, up to 256 bytes. One that earlier rules set kept none of these. Its place is then inferred from its method, and its locals from its arguments.
+
+**Where the locals are gone,** because the timer was set before the switch or they are a stack or too large, the `else` cannot run. The timer gets its turn, so a chain pays one more period before it takes its `else`. If that `else` would only have emitted an event, the timer is dropped as before: no money moves for the sake of an event.
+
+**Changed test.** `ServiceEndTest.anElseThatRenewsTheServiceCanSetATimer` counted on the drop of its chain's last timer. It now allows that timer's `else` at the end, and still none before.
