@@ -83,7 +83,8 @@ public final class ServiceCut {
   private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
   private final Map<Hash, Boolean> movingEnds = new HashMap<>();
   private final Map<Hash, Boolean> fixedEnds = new HashMap<>();
-  private final Map<VerifiedProgram, List<OwedElse>> owedElses = new IdentityHashMap<>();
+  private final IdentityHashMap<VerifiedProgram, List<OwedElse>> owedElses =
+      new IdentityHashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;

@@ -88,7 +88,9 @@ public final class ReceiptText {
       lines.add(
           row(
               "deposit",
-              count(surcharge.deposit()) + fate + " for what it could keep. It comes back as that goes"));
+              count(surcharge.deposit())
+                  + fate
+                  + " for what it could keep. It comes back as that goes"));
     }
     if (surcharge.fee() > 0) {
       lines.add(row("fee", count(surcharge.fee()) + " for new purses"));

@@ -87,7 +87,8 @@ public record Specimen(
           value("x %% {\"a\": 1}", TEXT),
           value("x matches Set(~Int, ~Int ..._)", SET),
           value("x matches {_: Int ..._}", MAP),
-          new Specimen("match {@x!(i) | @1!(2)} { _ => Nil }", HEARS_X, INTS, BYTES, 8, 2048, 2, 1, false),
+          new Specimen(
+              "match {@x!(i) | @1!(2)} { _ => Nil }", HEARS_X, INTS, BYTES, 8, 2048, 2, 1, false),
           loop(CAUGHT_FAULT, "Nil", INTS, 8),
           loop("keccak!(x, *c)", "Nil", BLOB, BYTES),
           loop("secp!(x, " + SIGNATURE + ", " + KEY + ", *c)", "Nil", BLOB, 40),
