@@ -44,8 +44,10 @@ class PromisesTest(unittest.TestCase):
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
         # Only the vectors have real signatures. The others are in the other files.
-        elsewhere = ["values-are-as-sent", "calls-are-atomic", "services-pay-rightly"]
+        elsewhere = ["values-are-as-sent", "revoked-keys-do-nothing", "allowances-hold"]
         elsewhere += [
+            "calls-are-atomic",
+            "services-pay-rightly",
             "services-end-empty",
             "services-work-together",
             "assets-move-rightly",

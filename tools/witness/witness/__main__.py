@@ -13,12 +13,13 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
-from subprocess import CalledProcessError
+from subprocess import SubprocessError
 
-from witness import club, coin, diary, followers, reads, record
+from witness import account, club, coin, diary, followers, reads, record
 from witness.closing import Closer, StalledError, await_ready, await_receipt, follow
-from witness.devnet import ROOT, Devnet, launch, tollgate
+from witness.devnet import ROOT, Devnet, tollgate
 from witness.evidence import Evidence
+from witness.generators import Generators
 from witness.load import Load
 from witness.nemesis import NAMED_ROUNDS, ROUNDS, Nemesis
 from witness.network import Api, Network
@@ -28,46 +29,39 @@ from witness.report import Report
 from witness.wire import BadProofError, Sizes
 
 _AFTERMATH_S = 5
-_LOAD_S_MAX = 3_600
 _TRANSFER, _ECHO = ROOT / "examples" / "transfer.rho", Path(__file__).parents[1] / "echo.rho"
-# The usual rates of `tollgate load --beside mix`.
-_MIX = {
-    "companies": 833,
-    "backend": 833,
-    "new-programs": 83,
-    "payouts": 25,
-    "merchant": 100,
-    "payroll": 100,
-}
 
 
 def run_faults(options: argparse.Namespace) -> bool:
     folder, devnet = _new_devnet(options)
     devnet.may_lie = "lie" in (options.rounds or ROUNDS)
+    generators = Generators(devnet, options)
     has_finished = False
     try:
-        names = club.PROGRAMS + coin.PROGRAMS if options.contracts == "services" else ()
+        names = club.PROGRAMS + coin.PROGRAMS if options.contracts != "plain" else ()
         clubs = {name: _program(club.SOURCES / f"{name}.rho") for name in names}
-        programs = Programs(_program(_TRANSFER), _program(_ECHO), clubs)
+        pay = _program(account.PAY) if options.release == ROOT else b""
+        programs = Programs(_program(_TRANSFER), _program(_ECHO), clubs, pay)
         network = Network.read(devnet.folder)
         recording = _recording(network, programs, folder / "record.jsonl", options.seed)
         with recording as (api, probes):
             devnet.start(api.members)
             closer = Closer(api, await_ready(api))
             nemesis = Nemesis(devnet, api, probes, options.seed)
-            with probes.running(), _load(devnet, options):
-                time.sleep(options.lead + options.warm_up)
+            with probes.running(), generators.running():
+                time.sleep(options.lead + options.ramp + options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
                 time.sleep(_AFTERMATH_S)
-            closer.close(probes.purses, probes.confirmed)
+            with generators.audited():
+                closer.close(probes.purses, probes.confirmed)
             if not options.rounds:
                 with probes.running():
                     nemesis.do_the_worst()
                     time.sleep(_AFTERMATH_S)
             if devnet.exited():
                 raise StalledError(f"validators {devnet.exited()} exited by themselves")
-            has_finished = True
+            has_finished = not generators.has_failed
     except StalledError as stalled:
         print(f"FAILED: {stalled}", file=sys.stderr)
     finally:
@@ -77,6 +71,7 @@ def run_faults(options: argparse.Namespace) -> bool:
 
 def run_followers(options: argparse.Namespace) -> bool:
     folder, devnet = _new_devnet(options)
+    generators = Generators(devnet, options)
     try:
         programs = Programs(_program(_TRANSFER), _program(_ECHO))
         harmed = followers.Followers(devnet, options.seed)
@@ -84,26 +79,28 @@ def run_followers(options: argparse.Namespace) -> bool:
         with recording as (api, probes):
             devnet.start([*api.members, *harmed.processes])
             closer = Closer(api, await_ready(api))
-            with probes.running(), _load(devnet, options):
-                time.sleep(options.lead + options.warm_up)
+            with probes.running(), generators.running():
+                time.sleep(options.lead + options.ramp + options.warm_up)
                 for name in options.rounds or followers.ROUNDS:
                     harmed.do(name, api, probes)
                 time.sleep(_AFTERMATH_S)
-            closer.close(probes.purses, probes.confirmed)
+            with generators.audited():
+                closer.close(probes.purses, probes.confirmed)
             if devnet.exited():
                 raise StalledError(f"processes {devnet.exited()} exited by themselves")
     finally:
         devnet.stop()
-    return _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl")))
+    is_clean = _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl")))
+    return is_clean and not generators.has_failed
 
 
 def _new_devnet(options: argparse.Namespace) -> tuple[Path, Devnet]:
     folder: Path = options.dir or Path(tempfile.mkdtemp(prefix="witness-")) / "run"
     folder.mkdir(parents=True)
     print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
-    return folder, Devnet(
-        folder.resolve() / "net", options.validators, options.purses, options.release
-    )
+    devnet = Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
+    devnet.give_cores(options.cores)
+    return folder, devnet
 
 
 def run_record(options: argparse.Namespace) -> bool:
@@ -184,35 +181,6 @@ def _recording(
         yield api, Probes(network, api, programs, seed)
 
 
-@contextmanager
-def _load(devnet: Devnet, options: argparse.Namespace) -> Iterator[None]:
-    """The rounds take as long as recovery does, so the load is stopped rather than timed."""
-    folder = devnet.folder.parent
-    plan = ["--rate", options.rate, "--seconds", _LOAD_S_MAX, "--seed", options.seed]
-    if options.contracts != "plain":
-        plan += "--contracts", options.contracts
-    if options.mix:
-        shapes = (f"{shape}:{max(1, rate * options.mix // 100)}" for shape, rate in _MIX.items())
-        plan += "--beside", ",".join(shapes)
-    plan += "--dir", devnet.folder, "--start-at", int(time.time()) + options.lead
-    # Each half has a form of receipt. An older release takes only its own default.
-    processes = {}
-    for part, form in enumerate(("full", "short"), 1):
-        own = ["--part", f"{part}/2", "--history", folder / f"load-{form}.jsonl"]
-        own += ["--receipts", form] if options.release == ROOT else []
-        log = folder / f"load-{form}.log"
-        processes[log] = launch(log, options.release, "load", *plan, *own)
-    try:
-        yield
-        for log, process in processes.items():
-            if process.poll() is not None:
-                raise StalledError(f"the load ended early: see {log}")
-    finally:
-        for process in processes.values():
-            process.terminate()
-            process.wait()
-
-
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="tools/witness/run", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -228,7 +196,14 @@ def _parser() -> argparse.ArgumentParser:
         )
         harming.add_argument("--purses", type=int, default=2_000_000)
         harming.add_argument("--rate", type=int, default=833, help="of the freight workload")
-        harming.add_argument("--contracts", default="plain", choices=("plain", "services"))
+        harming.add_argument("--contracts", default="plain", choices=("plain", "services", "both"))
+        harming.add_argument(
+            "--cores", type=int, nargs="+", default=[], help="of its own, for each validator"
+        )
+        harming.add_argument("--ramp", type=int, default=0, help="seconds that rise to the rate")
+        harming.add_argument(
+            "--audit-after", type=int, metavar="S", help="the load lasts so long, and is audited"
+        )
         harming.add_argument(
             "--mix", type=int, default=0, help="percent of the mixed load, beside it"
         )
@@ -281,7 +256,7 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     try:
         return 0 if options.run(options) else 1
-    except (OSError, ValueError, BadProofError, StalledError, CalledProcessError) as problem:
+    except (OSError, ValueError, BadProofError, StalledError, SubprocessError) as problem:
         print(f"witness: {problem}", file=sys.stderr)
         return 1
 

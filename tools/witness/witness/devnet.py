@@ -8,7 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import count
 from pathlib import Path
 
@@ -23,10 +23,13 @@ def tollgate(*arguments: object, release: Path = ROOT) -> None:
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
-def launch(log: Path, release: Path, *arguments: object) -> subprocess.Popen[bytes]:
+def launch(
+    log: Path, release: Path, *arguments: object, cores: Sequence[int] = ()
+) -> subprocess.Popen[bytes]:
     """In a session of its own, as `devnet up` does, since Linux shares the cores by session."""
     with log.open("ab") as output:
-        command = [str(each) for each in (release / "tollgate", *arguments)]
+        pin = ["taskset", "-c", ",".join(map(str, cores))] if cores else []
+        command = [str(each) for each in (*pin, release / "tollgate", *arguments)]
         return subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
 
@@ -37,6 +40,7 @@ class Devnet:
         """What each validator is next started from."""
         self.may_lie = False
         """Whether those that start from now on obey `lie`."""
+        self._cores: dict[int, list[int]] = {}
         self._moves = count()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         try:
@@ -45,12 +49,22 @@ class Devnet:
         finally:
             tollgate("devnet", "down", "--dir", folder)
 
+    def give_cores(self, counts: list[int]) -> None:
+        """So many of its own to each validator in turn. The probes and the load keep the rest."""
+        free = sorted(os.sched_getaffinity(0))
+        if sum(counts) >= len(free):
+            raise ValueError(f"{len(free)} cores leave none for the load")
+        for validator, cores in enumerate(counts):
+            self._cores[validator], free = free[:cores], free[cores:]
+        os.sched_setaffinity(0, free)
+
     def start(self, validators: Iterable[int]) -> None:
         for validator in validators:
             own = self._own(validator)
             command = self.releases[validator], "node", "--config", own / "config.json"
             options = ["--may-lie"] if self.may_lie else []
-            self._processes[validator] = launch(own / "node.log", *command, *options)
+            cores = self._cores.get(validator, [])
+            self._processes[validator] = launch(own / "node.log", *command, *options, cores=cores)
 
     def signal(self, validators: Iterable[int], number: signal.Signals) -> None:
         for validator in validators:

@@ -17,6 +17,8 @@ from witness.record import (
     Exchange,
     Fault,
     Header,
+    KeyChange,
+    KeyUse,
     Line,
     Payment,
     fault_limit,
@@ -75,6 +77,8 @@ class Evidence:
     echoes: dict[bytes, Echo] = field(default_factory=dict)
     deals: dict[bytes, Deal] = field(default_factory=dict)
     errands: dict[bytes, Errand] = field(default_factory=dict)
+    key_changes: dict[bytes, KeyChange] = field(default_factory=dict)
+    key_uses: dict[bytes, KeyUse] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     shown: list[Shown] = field(default_factory=list)
     denied: list[Exchange] = field(default_factory=list)
@@ -108,6 +112,10 @@ class Evidence:
                     evidence.errands[bytes.fromhex(line.id)] = line
                 case Deal():
                     evidence.deals[bytes.fromhex(line.id)] = line
+                case KeyChange():
+                    evidence.key_changes[bytes.fromhex(line.id)] = line
+                case KeyUse():
+                    evidence.key_uses[bytes.fromhex(line.id)] = line
                 case Fault():
                     evidence.faults.append(line)
                 case Closing():

@@ -30,6 +30,7 @@ from witness.record import Fault, fault_limit, isolated_by, now_ms
 _HOLD_S = 13
 _DOWN_S = 3
 _CALM_S = 3
+_BEHIND_S = 1
 _SNAPSHOT_BEGUN_S = 0.3
 _LEADERS = 3
 _CHANGES_SLEPT = 3
@@ -39,6 +40,8 @@ _VIEWS_LEFT_MIN = 100
 ROUNDS = [
     "kill",
     "pause",
+    "slow",
+    "kill-behind",
     "minority",
     "kill-leaders",
     "pause-leaders",
@@ -128,6 +131,8 @@ class Nemesis:
         rounds: dict[str, Callable[[str], Fault]] = {
             "kill": partial(self._crash, few),
             "pause": partial(self._pause, few),
+            "slow": partial(self._slow, few),
+            "kill-behind": partial(self._kill_behind, few),
             "minority": partial(self._partition, few),
             "kill-leaders": lambda name: self._crash(self._leaders(), name, down_s=_HOLD_S),
             "pause-leaders": lambda name: self._pause(self._leaders(), name),
@@ -360,6 +365,26 @@ class Nemesis:
         fault = self._hold(name, victims, meanwhile)
         self._devnet.signal(victims, signal.SIGCONT)
         return fault
+
+    def _slow(self, victims: list[int], name: str) -> Fault:
+        """They run for a quarter of the time. They can reach a quorum, so none is isolated."""
+
+        def stutter() -> None:
+            end = time.monotonic() + _HOLD_S
+            while time.monotonic() < end:
+                stopped_s = self._random.uniform(0.05, 0.6)
+                self._pause(victims, name, partial(time.sleep, stopped_s))
+                time.sleep(stopped_s / 3)
+
+        return self._hold(name, [], stutter)
+
+    def _kill_behind(self, victims: list[int], name: str) -> Fault:
+        """While they run the cuts that a short pause has left, one as the last is sealed."""
+        paused = self._pause(victims, name, partial(time.sleep, _BEHIND_S))
+        time.sleep(self._random.uniform(0.1, 0.5))
+        killed = self._crash(victims, name)
+        self._api.recorder.write(replace(paused, name="pause-to-trail"))
+        return killed
 
     def _partition(
         self, side: list[int], name: str, meanwhile: Callable[[], None] = _wait

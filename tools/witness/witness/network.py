@@ -133,6 +133,19 @@ class Cashier:
         window_ms = now_ms() + self.opens_ms, now_ms() + lifetime_ms
         return self._deploy(list(map(_data, values)), labels, *window_ms, many(imports))
 
+    def sign_with_clauses(
+        self,
+        values: list[int | str | bytes],
+        labels: list[str],
+        clauses: list[bytes],
+        keys: list[Key],
+        lifetime_ms: int,
+    ) -> tuple[str, bytes]:
+        """Of a program with no imports, which those keys sign for the account of this one."""
+        window_ms = now_ms() + self.opens_ms, now_ms() + lifetime_ms
+        arguments = list(map(_data, values))
+        return self._deploy(arguments, labels, *window_ms, clauses=clauses, keys=keys)
+
     def _deploy(
         self,
         arguments: list[bytes],
@@ -140,15 +153,19 @@ class Cashier:
         from_ms: int,
         until_ms: int,
         imports: bytes = b"\0",
+        clauses: list[bytes] | None = None,
+        keys: list[Key] | None = None,
     ) -> tuple[str, bytes]:
         domain = self.other_domain or self.domain
         window = nat(from_ms) + nat(until_ms - from_ms)
         purses = many([b"\1\1\1\0" + sized(label.encode()) for label in labels])
         call = digest(self.program) + sized(many(arguments)) + many([self.key.public]) + purses
-        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + imports
+        intent = domain + window + secrets.token_bytes(8) + call + imports
+        intent = b"\2" + intent + many(clauses) if clauses else b"\1" + intent
         id_ = digest(b"D" + intent)
-        signature = (self.forger or self.key).sign(statement("deployment", domain, id_))
-        return id_.hex(), intent + b"\1" + signature + sized(self.program)
+        signed = statement("deployment", domain, id_)
+        signatures = (b"\1" + key.sign(signed) for key in keys or [self.forger or self.key])
+        return id_.hex(), intent + b"".join(signatures) + sized(self.program)
 
 
 def _data(value: int | str | bytes) -> bytes:

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
 
+from witness.account import Account
 from witness.club import Clubs
 from witness.coin import Coin
 from witness.network import Api, Cashier, Network, address_of
@@ -35,6 +36,8 @@ class Programs:
     echo: bytes
     club: dict[str, bytes] = field(default_factory=dict)
     """By name, on a network that runs services."""
+    pay: bytes = b""
+    """On a network whose keys can change."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +57,7 @@ class Probes:
         self._echoer = Cashier(network.domain, programs.echo, network.quiet_user(2))
         self._clubs = Clubs(network, api, programs.club, seed) if programs.club else None
         self._coin = Coin(network, api, programs.club, seed) if programs.club else None
+        self._account = Account(network, api, programs.pay, seed) if programs.pay else None
         self._thief = replace(self._payer, forger=self._racer.key)
         self._cheats = [
             replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
@@ -102,6 +106,12 @@ class Probes:
         ]
         steps += [(0.1, partial(self._clubs.step, self._send_once))] if self._clubs else []
         steps += [(0.4, partial(self._coin.step, self._send_once))] if self._coin else []
+        if account := self._account:
+            steps += [
+                (2.0, partial(self._fund, account.address)),
+                (0.5, partial(account.change, self._send_once)),
+                (0.3, partial(account.spend, self._send_once)),
+            ]
         polled: set[int] = set()
         loops: list[Future[None]] = []
         with ThreadPoolExecutor(_LOOPS_MAX) as pool:
@@ -119,6 +129,9 @@ class Probes:
         signed = self._sign(self._payer, "", self._payee, self._random.randint(1, 999))
         for validator in self._some(self._random.choice((0, 1, 1, 1, 2))):
             self._send(validator, signed)
+
+    def _fund(self, purse: bytes) -> None:
+        self._send(self._some(1)[0], self._sign(self._payer, "", purse, 100_000))
 
     def _race(self) -> None:
         """Pays 1,000 into a purse, and spends 600 from it at each of many validators at once."""

@@ -8,6 +8,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import get_args
 
 VERSION = 1
 
@@ -75,6 +76,31 @@ class Deal:
     to: str
     amount: int
     drawn: int
+
+
+@dataclass(frozen=True)
+class KeyChange:
+    """A change of the account's keys, to the version of that number. Keys come with serials."""
+
+    id: str
+    number: int
+    signer: str
+    owner: str
+    limited: str
+    payee: str
+    allowance: int
+    period_ms: int
+
+
+@dataclass(frozen=True)
+class KeyUse:
+    """A payment from that account, signed as its owner or as its limited key."""
+
+    id: str
+    signer: str
+    is_limited: bool
+    to: str
+    tokens: int
 
 
 @dataclass(frozen=True)
@@ -154,10 +180,8 @@ class Closing:
     at_ms: int
 
 
-Line = Header | Payment | Echo | Errand | Deal | Exchange | Fault | Closing
-_KINDS = {
-    kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Deal, Exchange, Fault, Closing)
-}
+Line = Header | Payment | Echo | Errand | Deal | KeyChange | KeyUse | Exchange | Fault | Closing
+_KINDS = {kind.__name__: kind for kind in get_args(Line)}
 
 
 def to_text(line: Line) -> str:

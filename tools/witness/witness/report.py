@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 
+from witness import promises_accounts as accounts
 from witness import promises_assets as assets
 from witness import promises_clubs as clubs
 from witness import promises_faults as faults
@@ -43,6 +44,8 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         money.deposits_come_back,
         money.never_runs_dry,
         money.only_owners_spend,
+        accounts.revoked_keys_do_nothing,
+        accounts.allowances_hold,
         money.no_overdraft,
         money.refused_before_running,
         money.balances_match,
