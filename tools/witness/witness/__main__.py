@@ -1,6 +1,7 @@
 """The commands. Exit 0 means that every promise held, 1 that one did not, and 2 a wrong call."""
 
 import argparse
+import gc
 import json
 import resource
 import signal
@@ -50,23 +51,33 @@ def run_faults(options: argparse.Namespace) -> bool:
             nemesis = Nemesis(devnet, api, probes, options.seed)
             with probes.running(), generators.running():
                 time.sleep(options.lead + options.ramp + options.warm_up)
-                for name in options.rounds or ROUNDS:
-                    nemesis.do(name)
+                has_recovered = _do_rounds(nemesis, options.rounds or ROUNDS)
                 time.sleep(_AFTERMATH_S)
             with generators.audited():
                 closer.close(probes.purses, probes.confirmed)
-            if not options.rounds:
+            if has_recovered and not options.rounds:
                 with probes.running():
                     nemesis.do_the_worst()
                     time.sleep(_AFTERMATH_S)
             if devnet.exited():
                 raise StalledError(f"validators {devnet.exited()} exited by themselves")
-            has_finished = not generators.has_failed
+            has_finished = has_recovered and not generators.has_failed
     except StalledError as stalled:
         print(f"FAILED: {stalled}", file=sys.stderr)
     finally:
         devnet.stop()
     return _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl"))) and has_finished
+
+
+def _do_rounds(nemesis: Nemesis, names: list[str]) -> bool:
+    """One that stalls ends them. The network may come back without the load, and show a loss."""
+    try:
+        for name in names:
+            nemesis.do(name)
+    except StalledError as stalled:
+        print(f"FAILED: {stalled}", file=sys.stderr)
+        return False
+    return True
 
 
 def run_followers(options: argparse.Namespace) -> bool:
@@ -147,6 +158,8 @@ def run_reads(options: argparse.Namespace) -> bool:
 
 
 def _judge(records: list[Path], loads: list[Path]) -> bool:
+    # Evidence has no cycles, and looking for them among millions of receipts takes most of the time.
+    gc.disable()
     lines = (line for path in records for line in record.read(path))
     report = Report(Evidence.of(lines, Load.read(loads)))
     print(report.text())
