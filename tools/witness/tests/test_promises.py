@@ -280,6 +280,12 @@ class PromisesTest(unittest.TestCase):
         refused.debits = refused.credits = {PAYER: 3, PAYEE: 5}
         self.assert_breaks("refused-before-running")
 
+    def test_a_refusal_may_name_a_purse_but_not_pay_it(self) -> None:
+        self.story.cuts[1][0].credits = {PAYER: 0}
+        self.assert_breaks()
+        self.story.cuts[1][0].credits = {PAYEE: 1}
+        self.assertIn("refused-before-running", self.story.broken())
+
     def test_a_refusal_of_what_the_purse_could_pay(self) -> None:
         self.story.cuts[1][0].demand = 40_000
         self.assert_breaks("refused-before-running")

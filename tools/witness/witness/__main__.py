@@ -158,7 +158,7 @@ def run_reads(options: argparse.Namespace) -> bool:
 
 
 def _judge(records: list[Path], loads: list[Path]) -> bool:
-    # Evidence has no cycles, and looking for them among millions of receipts takes most of the time.
+    # Evidence has no cycles to look for, and may hold millions of receipts.
     gc.disable()
     lines = (line for path in records for line in record.read(path))
     report = Report(Evidence.of(lines, Load.read(loads)))

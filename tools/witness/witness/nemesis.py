@@ -379,7 +379,7 @@ class Nemesis:
         return self._hold(name, [], stutter)
 
     def _kill_behind(self, victims: list[int], name: str) -> Fault:
-        """While they run the cuts that a short pause has left, one as the last is sealed."""
+        """After a short pause, when they run each cut while the one before is sealed."""
         paused = self._pause(victims, name, partial(time.sleep, _BEHIND_S))
         time.sleep(self._random.uniform(0.1, 0.5))
         killed = self._crash(victims, name)

@@ -105,7 +105,9 @@ def no_overdraft(evidence: Evidence) -> Iterator[Finding]:
 def refused_before_running(evidence: Evidence) -> Iterator[Finding]:
     for cut, before in _backwards(evidence):
         for receipt in (each for each in cut.receipts if each.status == Status.REFUSED):
-            has_run = receipt.debits or receipt.credits or receipt.burnt or receipt.reductions
+            # A credit of 0 only names a party.
+            paid = _sum(receipt.credits).total()
+            has_run = receipt.debits or paid or receipt.burnt or receipt.reductions
             yield expect(not has_run, f"{receipt.id.hex()} was refused, and yet ran")
             if receipt.shortfall and receipt.shortfall[0] in before:
                 purse, demand = receipt.shortfall
