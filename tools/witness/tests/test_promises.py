@@ -283,6 +283,7 @@ class PromisesTest(unittest.TestCase):
     def test_a_refusal_may_name_a_purse_but_not_pay_it(self) -> None:
         self.story.cuts[1][0].credits = {PAYER: 0}
         self.assert_breaks()
+        self.story.cuts[0][0].credits = {PAYEE: 59_999}
         self.story.cuts[1][0].credits = {PAYEE: 1}
         self.assertIn("refused-before-running", self.story.broken())
 
