@@ -121,12 +121,22 @@ public record Effects(
     return new Effects(stdout, stderr, events, faults, List.copyOf(names), notes);
   }
 
-  Encoder encode(Encoder out, boolean withEmitters, List<Name> namesAndNotes) {
-    return out.list(stdout, (line, next) -> next.text(line))
-        .list(stderr, (line, next) -> next.text(line))
-        .list(events, (event, next) -> encodeEvent(event, next, withEmitters))
-        .list(faults, Effects::encodeFault)
-        .list(namesAndNotes, Name::encode);
+  /** All but the names, which end it. */
+  Encoder encodeBeforeNames(Encoder out, boolean withEmitters) {
+    encodeLines(stderr, encodeLines(stdout, out)).nat(events.size());
+    for (int i = 0; i < events.size(); i++) {
+      encodeEvent(events.get(i), out, withEmitters);
+    }
+    return faults.isEmpty() ? out.nat(0) : out.list(faults, Effects::encodeFault);
+  }
+
+  private static Encoder encodeLines(List<String> lines, Encoder out) {
+    int count = lines.size();
+    out.nat(count);
+    for (int i = 0; i < count; i++) {
+      out.text(lines.get(i));
+    }
+    return out;
   }
 
   private static Event decodeEvent(Decoder in, boolean withEmitter) {

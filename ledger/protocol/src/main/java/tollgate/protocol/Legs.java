@@ -2,8 +2,6 @@ package tollgate.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -20,6 +18,8 @@ public final class Legs {
   /** What can befall the same money any number of times in one cut. */
   private static final Set<Leg.Kind> REPEATABLE =
       Set.of(Leg.Kind.REHOME, Leg.Kind.MINT, Leg.Kind.BURN);
+
+  private static final int FEW = 8;
 
   private Legs() {}
 
@@ -64,7 +64,10 @@ public final class Legs {
   }
 
   private static List<Leg> withStored(List<Leg> legs, Receipt receipt) {
-    legs.addAll(Objects.requireNonNullElse(receipt.movements().legs(), List.of()));
+    List<Leg> stored = receipt.movements().legs();
+    if (stored != null) {
+      legs.addAll(stored);
+    }
     return legs;
   }
 
@@ -88,48 +91,78 @@ public final class Legs {
     if (payer == null || charge.held() > 0) {
       return null;
     }
-    Map<Hash, Long> gains = sums.tokens().changes();
-    gains.merge(payer, charge.spent(), Long::sum);
+    HashIndex purses = new HashIndex(sums.debits().size() + sums.credits().size());
+    long[] gains = new long[sums.debits().size() + sums.credits().size()];
+    addTo(gains, purses, sums.debits(), -1);
+    addTo(gains, purses, sums.credits(), 1);
+    gains[purses.find(payer)] += charge.spent();
     Hash giver = payer;
     long given = 0;
     long gained = 0;
-    for (Map.Entry<Hash, Long> gain : gains.entrySet()) {
-      if (gain.getValue() >= 0) {
-        gained += gain.getValue();
+    for (int purse = 0; purse < purses.size(); purse++) {
+      if (gains[purse] >= 0) {
+        gained += gains[purse];
       } else if (given > 0) {
         return null;
       } else {
-        giver = gain.getKey();
-        given = -gain.getValue();
+        giver = purses.get(purse);
+        given = -gains[purse];
       }
     }
     if (given != gained || given != charge.paid()) {
       return null;
     }
-    List<Leg> legs = new ArrayList<>(2 + gains.size());
-    legs.add(new Leg(Leg.Kind.FUEL, payer, charge.spent()));
-    legs.add(new Leg(Leg.Kind.DEPOSIT_BACK, payer, receipt.surcharge().deposit()));
-    for (Map.Entry<Hash, Long> gain : gains.entrySet()) {
-      legs.add(new Leg(Leg.Kind.PAYMENT, Movements.TOKEN, giver, gain.getKey(), gain.getValue()));
+    List<Leg> legs = new ArrayList<>(2 + purses.size());
+    if (charge.spent() > 0) {
+      legs.add(new Leg(Leg.Kind.FUEL, payer, charge.spent()));
     }
-    legs.removeIf(leg -> leg.amount() <= 0);
-    addUp(legs);
+    if (receipt.surcharge().deposit() > 0) {
+      legs.add(new Leg(Leg.Kind.DEPOSIT_BACK, payer, receipt.surcharge().deposit()));
+    }
+    for (int purse = 0; purse < purses.size(); purse++) {
+      if (gains[purse] > 0) {
+        legs.add(
+            new Leg(Leg.Kind.PAYMENT, Movements.TOKEN, giver, purses.get(purse), gains[purse]));
+      }
+    }
+    sort(legs);
     return legs;
+  }
+
+  private static void addTo(long[] gains, HashIndex purses, List<Amount> amounts, int sign) {
+    for (int i = 0; i < amounts.size(); i++) {
+      gains[purses.number(amounts.get(i).purse())] += sign * amounts.get(i).tokens();
+    }
   }
 
   /** Legs whose sum would overflow stay apart. */
   private static void addUp(List<Leg> legs) {
-    legs.sort(Leg::compareParties);
+    sort(legs);
     int size = 0;
-    for (int i = 0; i < legs.size(); i++) {
-      Leg leg = legs.get(i);
-      if (size > 0 && legs.get(size - 1).addsUpWith(leg)) {
-        legs.set(size - 1, legs.get(size - 1).plus(leg.amount()));
-      } else {
-        legs.set(size++, leg);
+    for (int next = 0; next < legs.size(); ) {
+      Leg sum = legs.get(next++);
+      while (next < legs.size() && sum.addsUpWith(legs.get(next))) {
+        sum = sum.plus(legs.get(next++).amount());
+      }
+      if (sum.amount() != 0) {
+        legs.set(size++, sum);
       }
     }
-    legs.subList(size, legs.size()).clear();
-    legs.removeIf(leg -> leg.amount() == 0);
+    while (legs.size() > size) {
+      legs.removeLast();
+    }
+  }
+
+  /** Most receipts have two to four, and the library's sort takes longer to begin. */
+  private static void sort(List<Leg> legs) {
+    if (legs.size() > FEW) {
+      legs.sort(Leg::compareParties);
+      return;
+    }
+    for (int next = 1; next < legs.size(); next++) {
+      for (int at = next; at > 0 && Leg.compareParties(legs.get(at - 1), legs.get(at)) > 0; at--) {
+        legs.set(at, legs.set(at - 1, legs.get(at)));
+      }
+    }
   }
 }

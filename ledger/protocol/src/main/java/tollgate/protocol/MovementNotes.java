@@ -3,6 +3,7 @@ package tollgate.protocol;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -24,6 +25,8 @@ import tollgate.kernel.Leg;
  */
 final class MovementNotes {
   private static final String PREFIX = "moves ";
+  private static final byte[] PREFIX_BYTES = Bytes.ofText(PREFIX).array();
+  private static final byte[] NO_TEXT = {};
   private static final int CHARS_IN_A_NAME = 120;
   private static final List<Hash> ONLY_TOKEN = List.of(Movements.TOKEN);
   private static final Leg.Kind[] KINDS = Leg.Kind.values();
@@ -31,28 +34,38 @@ final class MovementNotes {
 
   private MovementNotes() {}
 
-  static List<Name> appendTo(List<Name> names, Movements movements) {
+  /** What the labels hold, joined. It is empty if no legs are stored. */
+  static byte[] textOf(Movements movements) {
     List<Leg> legs = movements.legs();
     if (legs == null) {
-      return names;
+      return NO_TEXT;
     }
     HashIndex purses = movements.purses();
     List<Hash> assets = idsOf(movements.assets());
-    Encoder out = new Encoder(32).list(movements.assets(), AssetFlow::encode).nat(legs.size());
-    for (Leg leg : legs) {
-      writePurse(leg.purse(), purses, out.tag(leg.kind()).nat(assets.indexOf(leg.asset())));
+    Encoder out = new Encoder(48).list(movements.assets(), AssetFlow::encode).nat(legs.size());
+    for (int i = 0; i < legs.size(); i++) {
+      Leg leg = legs.get(i);
+      int asset = leg.asset().equals(Movements.TOKEN) ? 0 : assets.indexOf(leg.asset());
+      writePurse(leg.purse(), purses, out.tag(leg.kind()).nat(asset));
       if (leg.kind().hasPayee()) {
         writePurse(leg.payee(), purses, out);
       }
       out.signed(leg.amount());
     }
-    String text = BASE64.encodeToString(out.toArray());
-    List<Name> all = new ArrayList<>(names);
-    for (int at = 0; at < text.length(); at += CHARS_IN_A_NAME) {
-      String part = text.substring(at, Math.min(text.length(), at + CHARS_IN_A_NAME));
-      all.add(new Name(Hash.ZERO, PREFIX + part));
+    return BASE64.encode(out.toArray());
+  }
+
+  static int namesFor(byte[] text) {
+    return Math.ceilDiv(text.length, CHARS_IN_A_NAME);
+  }
+
+  /** Writes each as a {@link Name} would. */
+  static Encoder encodeNames(byte[] text, Encoder out) {
+    for (int at = 0; at < text.length; at += CHARS_IN_A_NAME) {
+      int length = Math.min(text.length - at, CHARS_IN_A_NAME);
+      out.hash(Hash.ZERO).nat(PREFIX_BYTES.length + length).raw(PREFIX_BYTES).raw(text, at, length);
     }
-    return all;
+    return out;
   }
 
   /** Completes the sums from the notes at the end of some names, and takes those off. */

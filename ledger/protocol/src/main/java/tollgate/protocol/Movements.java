@@ -122,6 +122,6 @@ public record Movements(
   }
 
   Encoder encode(Encoder out) {
-    return out.list(debits, Amount::encode).list(credits, Amount::encode).nat(burnt);
+    return Amount.encodeAll(credits, Amount.encodeAll(debits, out)).nat(burnt);
   }
 }

@@ -1,8 +1,8 @@
 package tollgate.protocol;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
 /**
@@ -17,6 +17,7 @@ public record Notes(boolean isTyped, long previousHeight) {
   public static final Notes NONE = new Notes(false, 0);
 
   private static final Name TYPED = new Name(Hash.ZERO, "typed");
+  private static final byte[] TYPED_BYTES = Encoder.bytesOf(TYPED::encode);
   private static final String AFTER = "after ";
   private static final Pattern AFTER_HEIGHT = Pattern.compile(AFTER + "[1-9]\\d{0,14}");
 
@@ -35,17 +36,14 @@ public record Notes(boolean isTyped, long previousHeight) {
     return new Notes(isTyped, previousHeight);
   }
 
-  List<Name> appendTo(List<Name> names) {
-    if (equals(NONE)) {
-      return names;
-    }
-    List<Name> all = new ArrayList<>(names);
+  int nameCount() {
+    return (isTyped ? 1 : 0) + (previousHeight > 0 ? 1 : 0);
+  }
+
+  Encoder encodeNames(Encoder out) {
     if (isTyped) {
-      all.add(TYPED);
+      out.raw(TYPED_BYTES);
     }
-    if (previousHeight > 0) {
-      all.add(new Name(Hash.ZERO, AFTER + previousHeight));
-    }
-    return all;
+    return previousHeight > 0 ? new Name(Hash.ZERO, AFTER + previousHeight).encode(out) : out;
   }
 }

@@ -128,7 +128,7 @@ public record Receipt(
       surcharge.encode(out);
     }
     movements.encode(charge.encode(out));
-    effects.encode(out, isSecond, namesAndNotes()).bool(refusal != null);
+    encodeNames(effects.encodeBeforeNames(out, isSecond)).bool(refusal != null);
     if (refusal != null) {
       refusal.encode(out);
     }
@@ -137,7 +137,19 @@ public record Receipt(
 
   /** The names as they are encoded, with all that is noted among them. */
   public List<Name> namesAndNotes() {
-    return effects.notes().appendTo(MovementNotes.appendTo(effects.names(), movements));
+    Decoder in = new Decoder(Encoder.bytesOf(this::encodeNames));
+    return in.list(in.remaining(), Name::decode);
+  }
+
+  private Encoder encodeNames(Encoder out) {
+    List<Name> names = effects.names();
+    int count = names.size();
+    byte[] moves = MovementNotes.textOf(movements);
+    out.nat((long) count + MovementNotes.namesFor(moves) + effects.notes().nameCount());
+    for (int i = 0; i < count; i++) {
+      names.get(i).encode(out);
+    }
+    return effects.notes().encodeNames(MovementNotes.encodeNames(moves, out));
   }
 
   /** What each balance that it moved gained or lost, for what, and to or from whom. */
@@ -215,7 +227,8 @@ public record Receipt(
 
   private int version() {
     boolean needsSecond =
-        !surcharge.equals(Surcharge.NONE)
+        surcharge.deposit() != 0
+            || surcharge.fee() != 0
             || refusal instanceof Refusal.NoRoom
             || effects.nameEmitters();
     return needsSecond ? SECOND_VERSION : FIRST_VERSION;
