@@ -2,8 +2,11 @@ package tollgate.protocol;
 
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -11,22 +14,78 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 
-/** A cut's receipts with their bytes, which are made once for its tree and for the history. */
+/**
+ * A cut's receipts with their bytes, which are made once for its tree and for the history. What is
+ * asked of every receipt once it is certified lies flat beside those, since by then its objects
+ * have left the processor's cache.
+ */
 public final class EncodedReceipts extends AbstractList<Receipt> implements RandomAccess {
-  private static final int RECEIPTS_IN_A_JOB = 32;
+  private static final int RECEIPTS_IN_A_RUN = 32;
+  private static final int USUAL_BYTES_MAX = 448;
 
-  private final List<Receipt> receipts;
-  private final byte[][] runs;
-  private final Hash[] leaves;
-  private final int[] sizes;
+  private final @Nullable List<Receipt> receipts;
+  private final Run[] runs;
+  private final int size;
   private volatile @Nullable ReceiptTree tree;
 
+  /** Some neighbours, which one thread encodes. */
+  private static final class Run {
+    private static final int WORDS = Hash.BYTES / Long.BYTES;
+
+    final Hash[] leaves;
+    final Hash[] programs;
+
+    // Where each begins, and where the last ends.
+    final int[] starts;
+    final int[] keyStarts;
+
+    byte[] bytes = {};
+
+    /** Of each its id, and then its topics. */
+    long[] keys;
+
+    Run(int count) {
+      leaves = new Hash[count];
+      programs = new Hash[count];
+      starts = new int[count + 1];
+      keyStarts = new int[count + 1];
+      keys = new long[5 * WORDS * count];
+    }
+
+    void note(int index, Receipt receipt, Hash leaf, int sizeBytes) {
+      leaves[index] = leaf;
+      programs[index] = receipt.program();
+      starts[index + 1] = starts[index] + sizeBytes;
+      List<Hash> topics = Topics.of(receipt);
+      int at = keyStarts[index];
+      keyStarts[index + 1] = at + WORDS * (1 + topics.size());
+      if (keyStarts[index + 1] > keys.length) {
+        keys = Arrays.copyOf(keys, keyStarts[index + 1] + keys.length / 2);
+      }
+      receipt.id().write(keys, at);
+      for (int i = 0; i < topics.size(); i++) {
+        topics.get(i).write(keys, at + WORDS * (1 + i));
+      }
+    }
+
+    void forEachKey(int firstIndex, ObjIntConsumer<Hash> action) {
+      for (int index = 0; index < leaves.length; index++) {
+        for (int at = keyStarts[index]; at < keyStarts[index + 1]; at += WORDS) {
+          action.accept(Hash.read(keys, at), firstIndex + index);
+        }
+      }
+    }
+  }
+
   public EncodedReceipts(List<Receipt> receipts, Workers workers) {
+    this(receipts, runsFor(receipts.size()), receipts.size());
+    workers.forEach(runs.length, number -> runs[number] = encodeRun(receipts, number));
+  }
+
+  private EncodedReceipts(@Nullable List<Receipt> receipts, Run[] runs, int size) {
     this.receipts = receipts;
-    this.runs = new byte[Math.ceilDiv(receipts.size(), RECEIPTS_IN_A_JOB)][];
-    this.leaves = new Hash[receipts.size()];
-    this.sizes = new int[receipts.size()];
-    workers.forEach(runs.length, job -> runs[job] = Encoder.bytesOf(out -> encodeRun(job, out)));
+    this.runs = runs;
+    this.size = size;
   }
 
   /**
@@ -35,17 +94,22 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   public EncodedReceipts(byte[] encoded) {
     Decoder in = new Decoder(encoded);
     Receipt[] read = new Receipt[in.count(in.remaining() / Hash.BYTES)];
-    this.runs = new byte[][] {Arrays.copyOfRange(encoded, in.position(), encoded.length)};
-    this.leaves = new Hash[read.length];
-    this.sizes = new int[read.length];
-    for (int i = 0; i < read.length; i++) {
-      int from = in.position();
-      read[i] = Receipt.decode(in);
-      leaves[i] = in.hashSince(from, ReceiptTree.LEAF_TAG);
-      sizes[i] = in.position() - from;
+    this.receipts = Arrays.asList(read);
+    this.runs = runsFor(read.length);
+    this.size = read.length;
+    for (int number = 0; number < runs.length; number++) {
+      Run run = new Run(countIn(number));
+      int start = in.position();
+      for (int i = 0; i < run.leaves.length; i++) {
+        int from = in.position();
+        Receipt receipt = Receipt.decode(in);
+        read[number * RECEIPTS_IN_A_RUN + i] = receipt;
+        run.note(i, receipt, in.hashSince(from, ReceiptTree.LEAF_TAG), in.position() - from);
+      }
+      run.bytes = Arrays.copyOfRange(encoded, start, in.position());
+      runs[number] = run;
     }
     in.finish();
-    this.receipts = Arrays.asList(read);
   }
 
   /** Encodes them, unless they have been. */
@@ -59,16 +123,26 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
       return out.list(receipts, Receipt::encode);
     }
     out.nat(encoded.size());
-    for (byte[] run : encoded.runs) {
-      out.raw(run);
+    for (Run run : encoded.runs) {
+      out.raw(run.bytes, 0, run.starts[run.leaves.length]);
     }
     return out;
+  }
+
+  /** The same, decoding each when it is asked for. So the collector has next to nothing to copy. */
+  public EncodedReceipts withoutObjects() {
+    return new EncodedReceipts(null, runs, size);
   }
 
   /** It is kept, since history stores one of its levels. */
   public ReceiptTree tree(Hash previousRoot, Workers workers) {
     ReceiptTree known = tree;
     if (known == null || !known.previousRoot().equals(previousRoot)) {
+      Hash[] leaves = new Hash[size];
+      for (int number = 0; number < runs.length; number++) {
+        System.arraycopy(
+            runs[number].leaves, 0, leaves, number * RECEIPTS_IN_A_RUN, countIn(number));
+      }
       known = new ReceiptTree(previousRoot, Arrays.asList(leaves), workers);
       tree = known;
     }
@@ -77,26 +151,79 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
 
   /** Of each, in bytes. */
   public IntStream sizes() {
-    return Arrays.stream(sizes);
+    return IntStream.range(0, size).map(this::sizeOf);
+  }
+
+  public int sizeOf(int index) {
+    int[] starts = runOf(index).starts;
+    return starts[index % RECEIPTS_IN_A_RUN + 1] - starts[index % RECEIPTS_IN_A_RUN];
+  }
+
+  /** Writes one's bytes. */
+  public void encode(int index, Encoder out) {
+    Run run = runOf(index);
+    out.raw(run.bytes, run.starts[index % RECEIPTS_IN_A_RUN], sizeOf(index));
+  }
+
+  public Hash idOf(int index) {
+    Run run = runOf(index);
+    return Hash.read(run.keys, run.keyStarts[index % RECEIPTS_IN_A_RUN]);
+  }
+
+  /** Shows each one's id and then its {@link Topics}, with its index. */
+  public void forEachKey(ObjIntConsumer<Hash> action) {
+    for (int number = 0; number < runs.length; number++) {
+      runs[number].forEachKey(number * RECEIPTS_IN_A_RUN, action);
+    }
+  }
+
+  /** In the order in which they are first named. */
+  public Set<Hash> programs() {
+    Set<Hash> programs = new LinkedHashSet<>();
+    for (Run run : runs) {
+      programs.addAll(Arrays.asList(run.programs));
+    }
+    return programs;
   }
 
   @Override
   public Receipt get(int index) {
-    return receipts.get(index);
+    if (receipts != null) {
+      return receipts.get(index);
+    }
+    Run run = runOf(index);
+    return Receipt.decode(
+        new Decoder(run.bytes, run.starts[index % RECEIPTS_IN_A_RUN], sizeOf(index)));
   }
 
   @Override
   public int size() {
-    return receipts.size();
+    return size;
   }
 
-  private void encodeRun(int job, Encoder run) {
-    Encoder leaf = new Encoder(512);
-    int end = Math.min(leaves.length, (job + 1) * RECEIPTS_IN_A_JOB);
-    for (int i = job * RECEIPTS_IN_A_JOB; i < end; i++) {
-      leaves[i] = receipts.get(i).encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
-      sizes[i] = leaf.size() - 1;
-      leaf.writeTo((bytes, size) -> run.raw(bytes, 1, size - 1));
+  private static Run[] runsFor(int count) {
+    return new Run[Math.ceilDiv(count, RECEIPTS_IN_A_RUN)];
+  }
+
+  private Run runOf(int index) {
+    return runs[index / RECEIPTS_IN_A_RUN];
+  }
+
+  private int countIn(int run) {
+    return Math.min(RECEIPTS_IN_A_RUN, size - run * RECEIPTS_IN_A_RUN);
+  }
+
+  private Run encodeRun(List<Receipt> all, int number) {
+    Run run = new Run(countIn(number));
+    Encoder out = new Encoder(USUAL_BYTES_MAX * run.leaves.length);
+    Encoder leaf = new Encoder(USUAL_BYTES_MAX);
+    for (int i = 0; i < run.leaves.length; i++) {
+      Receipt receipt = all.get(number * RECEIPTS_IN_A_RUN + i);
+      Hash hash = receipt.encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
+      run.note(i, receipt, hash, leaf.size() - 1);
+      leaf.writeTo((bytes, length) -> out.raw(bytes, 1, length - 1));
     }
+    out.writeTo((bytes, _) -> run.bytes = bytes);
+    return run;
   }
 }

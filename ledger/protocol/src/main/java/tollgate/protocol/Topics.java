@@ -34,13 +34,25 @@ public final class Topics {
   /** Those that a client sees which knows nothing of assets. */
   public static List<Hash> apartFromAssets(Receipt receipt) {
     List<Hash> topics = new ArrayList<>();
-    receipt.movements().debits().forEach(amount -> topics.add(amount.purse()));
-    receipt.movements().credits().forEach(amount -> topics.add(amount.purse()));
-    receipt.effects().events().forEach(event -> topics.add(event.topic()));
-    receipt.effects().names().forEach(name -> topics.add(of(name)));
+    addPurses(receipt.movements().debits(), topics);
+    addPurses(receipt.movements().credits(), topics);
+    List<Effects.Event> events = receipt.effects().events();
+    for (int i = 0; i < events.size(); i++) {
+      topics.add(events.get(i).topic());
+    }
+    List<Name> names = receipt.effects().names();
+    for (int i = 0; i < names.size(); i++) {
+      topics.add(of(names.get(i)));
+    }
     if (receipt.refusal() instanceof Refusal.ShortOfFunds refusal) {
       topics.add(refusal.purse());
     }
     return topics;
+  }
+
+  private static void addPurses(List<Amount> amounts, List<Hash> topics) {
+    for (int i = 0; i < amounts.size(); i++) {
+      topics.add(amounts.get(i).purse());
+    }
   }
 }

@@ -2,8 +2,10 @@ package tollgate.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -82,6 +84,34 @@ class CertifiedReceiptTest {
             .isEqualTo(tree.root());
       }
       assertThat(ReceiptTree.of(Hash.ZERO, receipts).root()).isNotEqualTo(tree.root());
+    }
+  }
+
+  @Test
+  void whatLiesFlatSaysWhatTheReceiptsDo() {
+    List<Receipt> all = new ArrayList<>();
+    List<Map.Entry<Hash, Integer>> keys = new ArrayList<>();
+    for (Receipt bare : receipts(70)) {
+      int index = all.size();
+      List<Amount> credits =
+          IntStream.range(0, index).mapToObj(i -> new Amount(Hash.ofText("to " + i), i)).toList();
+      all.add(bare.with(new Movements(List.of(), credits, 0), Effects.NONE));
+      keys.add(Map.entry(bare.id(), index));
+      credits.forEach(credit -> keys.add(Map.entry(credit.purse(), index)));
+      // The purse that it was refused for.
+      keys.add(Map.entry(Hash.ZERO, index));
+    }
+    byte[] stored = new Encoder().list(all, Receipt::encode).toArray();
+    for (EncodedReceipts whole :
+        List.of(new EncodedReceipts(all, Workers.NONE), new EncodedReceipts(stored))) {
+      EncodedReceipts flat = whole.withoutObjects();
+      List<Map.Entry<Hash, Integer>> shown = new ArrayList<>();
+      flat.forEachKey((key, index) -> shown.add(Map.entry(key, index)));
+      assertThat(shown).isEqualTo(keys);
+      assertThat(flat).isEqualTo(all);
+      assertThat(IntStream.range(0, all.size()).mapToObj(flat::idOf))
+          .containsExactlyElementsOf(all.stream().map(Receipt::id).toList());
+      assertThat(flat.programs()).containsExactly(Hash.ZERO);
     }
   }
 

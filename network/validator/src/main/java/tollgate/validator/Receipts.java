@@ -12,13 +12,16 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.RecentRows;
+import tollgate.codec.Workers;
 import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.validator.answer.Answer;
@@ -210,19 +213,25 @@ public final class Receipts {
 
   void onCertified(CertifiedCut cut) {
     long height = cut.record().height();
-    List<Receipt> receipts = cut.record().receipts();
-    fresh.put(height, cut);
+    EncodedReceipts receipts = EncodedReceipts.of(cut.record().receipts(), Workers.NONE);
+    CutRecord flat = cut.record().withReceipts(receipts.withoutObjects());
+    fresh.put(height, new CertifiedCut(flat, List.of(), cut.receiptTree(), cut.certified()));
     fresh.keySet().removeIf(older -> older <= height - FRESH_CUTS);
-    recent.prefetch(receipts, Receipt::id);
-    for (int i = 0; i < receipts.size(); i++) {
-      int row = recent.open(receipts.get(i).id());
-      recent.set(row, HEIGHT, height);
-      recent.set(row, INDEX, i);
-      if (isAwaited(receipts.get(i).id())) {
-        deliverIfFinal(cut.receipt(i));
-      }
+    List<Hash> ids = IntStream.range(0, receipts.size()).mapToObj(receipts::idOf).toList();
+    recent.prefetch(ids, id -> id);
+    for (int i = 0; i < ids.size(); i++) {
+      onCertified(ids.get(i), cut, i);
     }
     stopHoldingFor(height);
+  }
+
+  private void onCertified(Hash id, CertifiedCut cut, int index) {
+    int row = recent.open(id);
+    recent.set(row, HEIGHT, cut.record().height());
+    recent.set(row, INDEX, index);
+    if (isAwaited(id)) {
+      deliverIfFinal(cut.receipt(index));
+    }
   }
 
   /**

@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.crypto.Votes;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.validator.history.CutRecord;
 
 /** Consecutive cuts that one certificate, for the last of them, has just shown to be right. */
@@ -30,7 +32,7 @@ public record Certified(List<Executed> cuts, Votes votes) {
     Map<Hash, VerifiedProgram> attached = new HashMap<>();
     Set<Hash> ran = new LinkedHashSet<>();
     for (Executed cut : cuts) {
-      cut.applied().receipts().forEach(receipt -> ran.add(receipt.program()));
+      ran.addAll(EncodedReceipts.of(cut.applied().receipts(), Workers.NONE).programs());
       for (CheckedBlock block : cut.blocks()) {
         block.contents().programs().forEach(it -> attached.put(it.hash(), it));
       }

@@ -58,7 +58,7 @@ public record CutRecord(
         in.bool() ? Votes.decode(in) : null);
   }
 
-  CutRecord withReceipts(List<Receipt> others) {
+  public CutRecord withReceipts(List<Receipt> others) {
     return new CutRecord(checkpoint, previous, others, votes);
   }
 

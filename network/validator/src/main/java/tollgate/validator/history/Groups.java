@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -120,31 +119,37 @@ final class Groups {
   static byte[] frameOf(CutRecord record, boolean mayPack) {
     EncodedReceipts all = EncodedReceipts.of(record.receipts(), Workers.NONE);
     List<Hash> tops = all.tree(record.previous().receiptsRoot(), Workers.NONE).level(LEVEL);
-    int[] sizes = all.sizes().toArray();
-    byte[] list = Encoder.bytesOf(out -> EncodedReceipts.encode(all, out));
-    boolean packs = mayPack && list.length <= PACKED_BYTES_MAX;
+    boolean packs = mayPack && all.sizes().asLongStream().sum() < PACKED_BYTES_MAX;
     ByteBuffer head = ByteBuffer.allocate(START_BYTES + ENTRY_BYTES * tops.size());
-    head.putChar(MARK).put((byte) (packs ? 1 : 0)).putInt(sizes.length);
-    Encoder frame = new Encoder(head.capacity() + list.length + 3 * sizes.length).raw(head.array());
+    head.putChar(MARK).put((byte) (packs ? 1 : 0)).putInt(all.size());
     try (Deflation.Packer packer = new Deflation.Packer(Deflater.BEST_SPEED)) {
-      int at = list.length - IntStream.of(sizes).sum();
-      for (int i = 0; i < tops.size(); i++) {
-        Encoder group = packs ? new Encoder(8 << 10) : frame;
-        int from = at;
-        for (int r = i * SIZE; r < Math.min(sizes.length, (i + 1) * SIZE); r++) {
-          group.nat(sizes[r]);
-          at += sizes[r];
-        }
-        group.raw(list, from, at - from);
-        if (packs) {
-          frame.raw(packer.pack(group.toArray()));
-        }
-        head.putInt(frame.size()).put(tops.get(i).toBytes());
-      }
+      byte[] bytes =
+          Encoder.bytesOf(
+              frame -> {
+                frame.raw(head.array());
+                for (int i = 0; i < tops.size(); i++) {
+                  if (packs) {
+                    frame.raw(packer.pack(writeGroup(all, i, new Encoder(8 << 10)).toArray()));
+                  } else {
+                    writeGroup(all, i, frame);
+                  }
+                  head.putInt(frame.size()).put(tops.get(i).toBytes());
+                }
+              });
+      System.arraycopy(head.array(), 0, bytes, 0, head.capacity());
+      return bytes;
     }
-    byte[] bytes = frame.toArray();
-    System.arraycopy(head.array(), 0, bytes, 0, head.capacity());
-    return bytes;
+  }
+
+  private static Encoder writeGroup(EncodedReceipts all, int number, Encoder out) {
+    int end = Math.min(all.size(), (number + 1) * SIZE);
+    for (int i = number * SIZE; i < end; i++) {
+      out.nat(all.sizeOf(i));
+    }
+    for (int i = number * SIZE; i < end; i++) {
+      all.encode(i, out);
+    }
+    return out;
   }
 
   /** The directory of a record's frame, unless its receipts are not in groups. */

@@ -19,10 +19,9 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
+import tollgate.codec.Workers;
 import tollgate.host.Disk;
 import tollgate.protocol.EncodedReceipts;
-import tollgate.protocol.Receipt;
-import tollgate.protocol.Topics;
 import tollgate.validator.files.Deflation;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
@@ -145,7 +144,8 @@ final class Volume {
   }
 
   /** Adds a record that {@link Span#touches} the span, and returns its own. */
-  Span add(CutRecord record, boolean mayPack) {
+  Span add(CutRecord given, boolean mayPack) {
+    CutRecord record = given.withReceipts(EncodedReceipts.of(given.receipts(), Workers.NONE));
     FramedFile file = Objects.requireNonNull(unsealed).file();
     long offset = file.append(Encoder.bytesOf(record::encodeHead));
     file.append(
@@ -297,14 +297,12 @@ final class Volume {
     index.add(Index.fingerprint(record.height()), Math.toIntExact(offset));
     boolean isGrouped = Groups.suit(record);
     hasGroups |= isGrouped;
-    for (int i = 0; i < record.receipts().size(); i++) {
-      Receipt receipt = record.receipts().get(i);
-      int place = new Place(record.height(), isGrouped ? i / Groups.SIZE : Place.WHOLE).toNumber();
-      index.add(Index.fingerprint(receipt.id(), salt), place);
-      for (Hash topic : Topics.of(receipt)) {
-        index.add(Index.fingerprint(topic, salt), place);
-      }
-    }
+    EncodedReceipts.of(record.receipts(), Workers.NONE)
+        .forEachKey(
+            (key, i) -> {
+              Place place = new Place(record.height(), isGrouped ? i / Groups.SIZE : Place.WHOLE);
+              index.add(Index.fingerprint(key, salt), place.toNumber());
+            });
     Span added = Span.of(record, end - offset);
     span = span.isEmpty() ? added : span.with(added);
     return added;
