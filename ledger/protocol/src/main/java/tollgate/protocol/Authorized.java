@@ -24,6 +24,9 @@ public final class Authorized {
   /** Taken here, so that it is hashed by whoever checks, while the intent is in its cache. */
   private final Hash id;
 
+  /** The loop asks for it long after the parties have left the cache. */
+  private final Hash payer;
+
   /** A deployment whose signatures stand in a longer list, from place {@code first} on. */
   private record Unverified(Deployment deployment, int first) {
     Verdict<Authorized> judge(BitSet valid) {
@@ -39,6 +42,7 @@ public final class Authorized {
     this.deployment = deployment;
     this.parties = parties;
     this.id = deployment.id();
+    this.payer = parties.payer();
   }
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */
@@ -91,7 +95,7 @@ public final class Authorized {
   }
 
   public Hash payer() {
-    return parties.payer();
+    return payer;
   }
 
   /** The signatures do not cover the program's bytes, so they hold without them too. */

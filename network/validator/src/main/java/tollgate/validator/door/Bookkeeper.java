@@ -27,6 +27,9 @@ final class Bookkeeper {
 
   private static final int NOT_RUN_MAX = 8_192;
 
+  /** So many entries' rows are fetched together, and are still in the cache when they are used. */
+  private static final int BATCH = 64;
+
   private final Gate gate;
   private final int genesisPurses;
   private final Executor executor;
@@ -53,14 +56,42 @@ final class Bookkeeper {
   }
 
   void onExecuted(Executed cut) {
-    Shares shares = gate.shares;
-    shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
+    gate.shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
     gate.onRun(cut.height(), cut.times().finalMicros());
-    Map<Hash, Receipt> ran = HashMap.newHashMap(cut.applied().receipts().size());
-    Set<Hash> overdrawn = new HashSet<>();
-    for (Receipt receipt : cut.applied().receipts()) {
+    Review review = new Review(cut);
+    cut.applied().receipts().forEach(review::take);
+    List<Entry> entries = new ArrayList<>(cut.applied().receipts().size());
+    cut.blocks().forEach(block -> entries.addAll(block.entries()));
+    for (int from = 0; from < entries.size(); from += BATCH) {
+      review.takeAll(entries.subList(from, Math.min(entries.size(), from + BATCH)));
+    }
+    // What is left ran later than its own cut.
+    for (Hash id : review.ran.keySet()) {
+      Optional.ofNullable(notRun.remove(id)).ifPresent(gate.shares::onRun);
+    }
+    weigh(List.copyOf(review.loaded));
+  }
+
+  /**
+   * One cut's receipts, and then its entries. A method that runs once a cut is optimised only after
+   * minutes, so these run for each.
+   */
+  private final class Review {
+    final Map<Hash, Receipt> ran;
+    final Set<Hash> loaded = new LinkedHashSet<>();
+    private final Executed cut;
+    private final Set<Hash> overdrawn = new HashSet<>();
+    private final Map<Hash, Integer> unjudged;
+
+    Review(Executed cut) {
+      this.cut = cut;
+      this.ran = HashMap.newHashMap(cut.applied().receipts().size());
+      this.unjudged = unjudgedIn(cut);
+    }
+
+    void take(Receipt receipt) {
       if (receipt.isQueued()) {
-        continue;
+        return;
       }
       gate.onDequeued(receipt.id(), cut.height());
       if (receipt.refusal() == null) {
@@ -69,25 +100,27 @@ final class Bookkeeper {
         overdrawn.add(receipt.id());
       }
       for (Amount credit : receipt.movements().credits()) {
-        shares.onReceived(credit.purse(), credit.tokens());
+        gate.shares.onReceived(credit.purse(), credit.tokens());
       }
     }
-    Map<Hash, Integer> unjudged = unjudgedIn(cut);
-    Set<Hash> loaded = new LinkedHashSet<>();
-    List<Entry> entries = new ArrayList<>(cut.applied().receipts().size());
-    cut.blocks().forEach(block -> entries.addAll(block.entries()));
-    gate.prefetch(entries);
-    for (Entry entry : entries) {
+
+    void takeAll(List<Entry> entries) {
+      gate.prefetch(entries);
+      for (Entry entry : entries) {
+        take(entry);
+      }
+    }
+
+    private void take(Entry entry) {
       Hash id = entry.id();
       Optional<Claim> flown =
           cut.applied().queue().putOff().contains(id)
               ? gate.onQueued(id)
               : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
       if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-        Claim claim =
-            flown
-                .filter(it -> it.payer().equals(entry.authorized().payer()))
-                .orElseGet(() -> claimOf(entry));
+        boolean isConfirmed =
+            flown.isPresent() && flown.get().payer().equals(entry.authorized().payer());
+        Claim claim = isConfirmed ? flown.get() : claimOf(entry);
         Receipt run = ran.remove(id);
         onJudged(claim, run, overdrawn.contains(id));
         if (run == null || claim.isDear()) {
@@ -95,11 +128,6 @@ final class Bookkeeper {
         }
       }
     }
-    // What is left ran later than its own cut.
-    for (Hash id : ran.keySet()) {
-      Optional.ofNullable(notRun.remove(id)).ifPresent(shares::onRun);
-    }
-    weigh(List.copyOf(loaded));
   }
 
   private void onJudged(Claim claim, @Nullable Receipt run, boolean isOverdrawn) {

@@ -314,10 +314,11 @@ final class Gate {
 
   void onCertified(long height) {
     forgetLost();
+    long now = now();
     while (!uncertified.isEmpty() && uncertified.element().height <= height) {
       Flight flight = uncertified.remove();
       release(flight);
-      backlog.onCertified(flight.claim.cost(), flight.isOurs, now() - flight.sinceMicros);
+      backlog.onCertified(flight.claim.cost(), flight.isOurs, now - flight.sinceMicros);
     }
   }
 

@@ -188,8 +188,9 @@ public final class Lane {
     bookkeeper.onExecuted(cut);
     orphans.onExecuted(cut, place);
     passedOver.onCut(mempool.size() == 0 || cut.hasBlockOf(self), cut.times().finalMicros());
+    Consumer<Pending> judged = pending -> onJudged(pending, cut);
     for (Receipt receipt : cut.applied().receipts()) {
-      ifPending(receipt.id(), pending -> onJudged(pending, cut));
+      ifPending(receipt.id(), judged);
     }
     for (CheckedBlock block : cut.blocks()) {
       if (block.lane() == self) {

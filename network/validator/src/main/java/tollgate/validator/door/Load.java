@@ -46,9 +46,10 @@ final class Load {
   }
 
   void onCertified(long cost, boolean wasQueued, boolean wasSlow) {
-    queued.add(wasQueued ? cost : 0, loop.nowMicros());
-    done.add(cost, loop.nowMicros());
-    slow.add(wasSlow ? cost : 0, loop.nowMicros());
+    long now = loop.nowMicros();
+    queued.add(wasQueued ? cost : 0, now);
+    done.add(cost, now);
+    slow.add(wasSlow ? cost : 0, now);
   }
 
   /** The cost that the network has lately got through in so long. */

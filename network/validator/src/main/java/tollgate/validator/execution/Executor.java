@@ -42,7 +42,11 @@ public final class Executor {
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
     /** From the last, since checks end in about their order, and every submission asks. */
     boolean isChecked() {
-      return checks.reversed().stream().allMatch(check -> check.result() != null);
+      int left = checks.size();
+      while (left > 0 && checks.get(left - 1).result() != null) {
+        left--;
+      }
+      return left == 0;
     }
 
     Ready ready() {
