@@ -57,6 +57,10 @@ public final class Recent<K extends Comparable<K>, V> {
     return kept.value;
   }
 
+  public synchronized boolean isUnderHalfFull() {
+    return weight < weightMax / 2;
+  }
+
   public synchronized V getOrAdd(K key, Supplier<V> fresh) {
     V value = get(key);
     if (value == null) {

@@ -16,7 +16,7 @@ import tollgate.crypto.PointVector.Addend;
  * <p>All this holds in the integers, so it holds for points of any order.
  */
 record Comb(int teeth, int columns) {
-  static final Comb OF_KEYS = new Comb(4);
+  static final Comb OF_KEYS = new Comb(5);
   static final Comb OF_BASE = new Comb(10);
 
   private Comb(int teeth) {

@@ -48,6 +48,14 @@ final class KeyTables {
     tables.getOrAdd(Hash.read(key.bytes().array(), 0), table::clone);
   }
 
+  /**
+   * Whether a key that has just signed validly is to have a table. Until half of the room has gone,
+   * any is, which spares a validator that has just started two slow checks of each user.
+   */
+  boolean earnsOne(PublicKey key) {
+    return tables.isUnderHalfFull() || countUse(key);
+  }
+
   /** Counts a valid signature by a key with no table, and says whether it has now earned one. */
   synchronized boolean countUse(PublicKey key) {
     if (++uses > counts.length / COUNTS_PER_USE) {

@@ -78,7 +78,7 @@ final class LaneScheduler {
     verifyReady(all, timings, valid);
     for (int i = keptCount; i < readyCount; i++) {
       PublicKey key = all.get(ready[i]).key();
-      if (valid.get(ready[i]) && kept.countUse(key)) {
+      if (valid.get(ready[i]) && kept.earnsOne(key)) {
         kept.put(key, readyTables[i]);
       }
     }
@@ -120,7 +120,7 @@ final class LaneScheduler {
       Signed signed = all.get(lacking[i]);
       if (signed.isValid()) {
         valid.set(lacking[i]);
-        if (kept.countUse(signed.key())) {
+        if (kept.earnsOne(signed.key())) {
           owe(signed.key());
         }
       }

@@ -17,14 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 
 /** The vectors against AWS-LC. Run more rounds with {@code -Dsignatures.rounds}. */
 final class SignaturesTest {
+  private static final int TABLES_BYTES = 16 << 20;
   private static final Timings ONLY_VECTORS = new Timings(1, 1, 1000);
   private static final Timings USUAL = new Timings(50, 45, 30);
 
   private final Random random = new Random(Long.getLong("signatures.seed", 1));
-  private final KeyTables tables = new KeyTables(16 << 20);
+  private final KeyTables tables = new KeyTables(TABLES_BYTES);
   private final LaneScheduler keeping = new LaneScheduler(tables);
   private final LaneScheduler forgetting = new LaneScheduler(new KeyTables(KeyTables.ENTRY_BYTES));
 
@@ -93,7 +95,17 @@ final class SignaturesTest {
   }
 
   @Test
+  void aTableIsKeptAtTheFirstValidSignatureWhileThereIsAmpleRoom() {
+    Signed good = sign(signers(1).getFirst());
+    keeping.verify(List.of(new Signed(good.key(), Bytes.EMPTY, good.signature())), ONLY_VECTORS);
+    assertThat(tables.get(good.key())).isNull();
+    keeping.verify(List.of(good), ONLY_VECTORS);
+    assertThat(tables.get(good.key())).isNotNull();
+  }
+
+  @Test
   void aTableIsKeptAtTheThirdValidSignature() {
+    fillHalfOfTheRoom();
     Signed good = sign(signers(1).getFirst());
     Signed forged = new Signed(good.key(), Bytes.EMPTY, good.signature());
     keeping.verify(List.of(forged, good, forged, good, forged), ONLY_VECTORS);
@@ -104,6 +116,7 @@ final class SignaturesTest {
 
   @Test
   void aKeyThatAlwaysComesAloneGetsItsTableOnceItHasPaidForEveryLane() {
+    fillHalfOfTheRoom();
     Signed good = sign(signers(1).getFirst());
     for (int use = 0; use < 2 + LANES; use++) {
       assertThat(tables.get(good.key())).isNull();
@@ -111,6 +124,12 @@ final class SignaturesTest {
     }
     assertThat(tables.get(good.key())).isNotNull();
     assertThat(verifyEveryWay(List.of(good)).get(0)).isTrue();
+  }
+
+  private void fillHalfOfTheRoom() {
+    for (int i = 0; i < TABLES_BYTES / 2 / KeyTables.ENTRY_BYTES; i++) {
+      tables.put(PublicKey.of(Hash.ofText("other " + i)), new double[0]);
+    }
   }
 
   @Test
