@@ -13,6 +13,8 @@ import { Outbox } from "./outbox.js";
 import { currentKey, waysIn } from "./sign-in.js";
 
 const RETRY_MS = 1_000;
+const SLOW_MS = 3_000;
+const SAVED = "Sending… Your call is saved, and is waiting for the network. You may reload.";
 const DOUBLE_CLICK_MS = 1_000;
 const controls = document.getElementById("controls") as HTMLFieldSetElement;
 
@@ -23,7 +25,9 @@ const setup = (await (await fetch("setup.json")).json()) as Record<
 const client = new Client(parseNetwork(setup.network));
 const outbox = new Outbox(client);
 const operator = Purse.of(setup.operator);
-const board = await retrying(() =>
+const hadCall = !outbox.isEmpty;
+if (hadCall) show("status", SAVED);
+const board = await reading(() =>
   client.service(bindings, { publisher: operator.address, label: "freight" }),
 );
 const { methods, tables } = board;
@@ -49,6 +53,14 @@ async function retrying<T>(read: () => Promise<T>): Promise<T> {
   }
 }
 
+/** The client waits out a stall in silence, so the page says so. */
+async function reading<T>(read: () => Promise<T>): Promise<T> {
+  return retrying(() => {
+    const slow = setTimeout(() => show("trouble", "Waiting for the network…"), SLOW_MS);
+    return read().finally(() => clearTimeout(slow));
+  });
+}
+
 function element(tag: string, ...children: (Node | string)[]): HTMLElement {
   const made = document.createElement(tag);
   made.append(...children);
@@ -71,8 +83,10 @@ function messageOf(thrown: unknown): string {
 async function whileSending(work: () => Promise<string>): Promise<void> {
   if (controls.disabled) return;
   controls.disabled = true;
-  show("status", outbox.isEmpty ? "Sending…" : "Sending your last call…");
+  show("status", outbox.isEmpty ? "Sending…" : SAVED);
+  const slow = setInterval(() => outbox.isEmpty || show("status", SAVED), SLOW_MS);
   show("status", await work().catch(messageOf));
+  clearInterval(slow);
   controls.disabled = false;
 }
 
@@ -172,16 +186,16 @@ onSubmit("bid", (field) =>
   methods.bid({ load: BigInt(field("load")), price: BigInt(field("price")) }, sponsored),
 );
 
-if (!outbox.isEmpty) void whileSending(resume);
+if (hadCall) void whileSending(resume);
 
 let shown = Promise.resolve(0);
 // Every call of the service is in its name's history, and every dollar of ours in our purse's.
 for (const subject of [board.name, Purse.of(key).address]) {
   void retrying(async () => {
-    shown = shown.then((at) => retrying(() => refresh(at)));
+    shown = shown.then((at) => reading(() => refresh(at)));
     for await (const { receipt } of client.events(subject, await shown)) {
       const { height } = receipt;
-      shown = shown.then((at) => (at < height ? retrying(() => refresh(height)) : at));
+      shown = shown.then((at) => (at < height ? reading(() => refresh(height)) : at));
       await shown;
     }
   });

@@ -412,3 +412,31 @@ test("a page on another origin can use a follower alone", async (t) => {
   }, given);
   assert.equal(tokens, 6n);
 });
+
+test("a long route does not widen the board on a phone", async (t) => {
+  const page = await shipperWith(t, 10);
+  await page.setViewportSize({ width: 390, height: 700 });
+  await submit(page, "post", { route: "W".repeat(64), budget: "10" }, /^executed/);
+  await page.getByText("W".repeat(64)).waitFor();
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+test("in a stall the board says that it waits, and that the call is saved", async (t) => {
+  const page = await shipperWith(t, 10);
+  await page.locator("#dollars", { hasText: /^10$/ }).waitFor();
+  const pids = [2, 3].map((index) => Number(net.read(`net/validator-${index}/pid`)));
+  const signal = (name: string) => pids.forEach((pid) => process.kill(pid, name));
+  t.after(() => signal("SIGCONT"));
+  signal("SIGSTOP");
+  await page.locator("[name=route]").fill("stalled");
+  await page.locator("[name=budget]").fill("10");
+  await page.locator("#post button").click();
+  const waiting = page.locator("#status", { hasText: /is saved.*waiting for the network/ });
+  await waiting.waitFor();
+  await page.reload();
+  await waiting.waitFor();
+  await page.locator("#trouble", { hasText: /Waiting for the network|out of date/ }).waitFor();
+  signal("SIGCONT");
+  await page.locator("#status", { hasText: "Your last call: executed" }).waitFor();
+  await page.locator("#trouble:empty").waitFor({ state: "attached" });
+});

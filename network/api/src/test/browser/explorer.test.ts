@@ -210,6 +210,8 @@ visit("a contract's terms are shown, even once its receipt is pruned", async (pa
     await page.getByRole("heading", { name: heading, exact: true }).waitFor();
     const text = await cardOf(page, "Terms").innerText();
     assert.match(text, new RegExp(`shipment\\s+"<b>crates"[^]*carrier\\s+${carrier}`));
+    assert.match(text, /deadline\s+4000000000000\s+as a time, 2096-10-02 07:06:40.000 UTC/);
+    assert.match(text, /amount\s+9\n/);
     assert.match(text, new RegExp(`Not verified.*tollgate terms ${id}`));
   }
 });
@@ -232,9 +234,21 @@ visit("a long history comes in pages", async (page) => {
   await oldest.dispatchEvent("click");
   await cardOf(page, "Bound and charge").waitFor();
   await page.goBack();
-  await cardOf(page, "History").waitFor();
-  assert.equal(await page.locator("td:first-child a").count(), 30);
-  assert.equal(await page.evaluate(() => scrollY), top);
+  const place = async () => {
+    await cardOf(page, "History").waitFor();
+    return [await page.locator("td:first-child a").count(), await page.evaluate(() => scrollY)];
+  };
+  assert.deepEqual(await place(), [30, top]);
+
+  await page.goForward();
+  await cardOf(page, "Bound and charge").waitFor();
+  await page.reload();
+  await cardOf(page, "Bound and charge").waitFor();
+  await page.goBack();
+  assert.deepEqual(await place(), [30, top]);
+  await page.evaluate(() => scrollTo(0, 100));
+  await page.reload();
+  assert.deepEqual(await place(), [30, 100]);
 });
 
 visit("a purse shows who signs for it now", async (page) => {
@@ -392,22 +406,25 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
   }
 });
 
-visit("a follower does not say which validators are up", async (page) => {
-  const says = (phase: string) => {
-    const regions = ["here", "here", "here", "here"];
-    const json = { validator: -1, phase, height: 1, ageMs: 300, unlinked: [], regions };
-    return page.route("**/v1/status*", (route) => route.fulfill({ json }));
-  };
-  await says("ready");
-  await page.goto(origin);
-  await page.getByText("· ready").waitFor();
-  await page.locator(".figure", { hasText: "Validators up" }).waitFor();
-  await says("stale");
-  await page.locator(".banner").waitFor();
-  const shown = await page.locator("body").innerText();
-  assert.doesNotMatch(shown, /4 of 4|more can go|quorum is linked|Validator -1/);
-  assert.match(shown, /A follower cannot tell/);
-});
+visit(
+  "a follower that has heard from no source does not say which validators are up",
+  async (page) => {
+    const says = (phase: string) => {
+      const regions = ["here", "here", "here", "here"];
+      const json = { validator: -1, phase, height: 1, ageMs: 300, unlinked: [], regions };
+      return page.route("**/v1/status*", (route) => route.fulfill({ json }));
+    };
+    await says("ready");
+    await page.goto(origin);
+    await page.getByText("· ready").waitFor();
+    await page.locator(".figure", { hasText: "Validators up" }).waitFor();
+    await says("stale");
+    await page.locator(".banner").waitFor();
+    const shown = await page.locator("body").innerText();
+    assert.doesNotMatch(shown, /4 of 4|more can go|quorum is linked|Validator -1/);
+    assert.match(shown, /A follower cannot tell/);
+  },
+);
 
 visit("the last page does not stand for one that is still loading", async (page) => {
   await page.goto(`${origin}/#/purse/${publisher}`);
@@ -682,7 +699,7 @@ visit("a service's page shows its members, its cells, and who can replace it", a
   await search(page, `${formatAddress(publisher)}/meter`);
   const service = cardOf(page, "Service");
   const terms = cardOf(page, "Terms");
-  await terms.getByText("can take all that it holds after 86,400,000 ms").waitFor();
+  await terms.getByText("can take all that it holds after 1 day of notice").waitFor();
   await terms.getByText("Next code").waitFor();
   await service.getByText("(plate: String<16>, hours: Nat, pay: Stack): ()").waitFor();
   await service.getByText("String<16> -> Int").waitFor();
@@ -848,6 +865,38 @@ visit("a payment shows its signer, its arguments and its reference, as text", as
     .waitFor();
 });
 
+visit("an event shows a party by its address, and any other 32 bytes as they are", async (page) => {
+  const source = `purse wallet
+    atomic { emit(wallet, ("won", wallet, sha256(toUtf8Bytes("a")))) }`;
+  const { id } = await net.deploy(await net.build("won", net.write("won.rho", source)), {
+    signers: [alice],
+    arguments: {},
+  });
+  const said = `("won", ${formatAddress(publisher)}, ca978112`;
+  await search(page, id);
+  await cardOf(page, "Events").getByText(said).waitFor();
+  await search(page, publisher);
+  await cardOf(page, "History").getByText(said).waitFor();
+});
+
+visit("a label's history sets apart what came before its present contract", async (page) => {
+  const [earlier, present] = [await openLot("earlier"), await openLot("present")];
+  const historyOf = async (lot: string) => {
+    const url = `${origin}/v1/names/${publisher}/${encodeURIComponent(`bid/${lot}`)}/history`;
+    return (await (await fetchOnceReady(url)).json()) as { receipts: unknown[] };
+  };
+  // Only rules before 8 let a label be used again.
+  const [newer, older] = [await historyOf("present"), await historyOf("earlier")];
+  const json = { ...newer, receipts: [...newer.receipts, ...older.receipts] };
+  await page.route("**/v1/names/**/history*", (route) => route.fulfill({ json }));
+  await search(page, `${publisher}/bid/present`);
+  const tables = cardOf(page, "History").locator(".receipts");
+  await tables.first().getByTitle(present.id).waitFor();
+  assert.equal(await tables.first().getByTitle(earlier.id).count(), 0);
+  await page.getByText("Before this contract had the name").waitFor();
+  await tables.last().getByTitle(earlier.id).waitFor();
+});
+
 // This stops validators, so it comes last.
 visit(
   "it names who is down, says when the network stalls, and still shows receipts",
@@ -860,15 +909,20 @@ visit(
       process.kill(Number(net.read(`net/validator-${index}/pid`)), "SIGKILL");
     await page.context().unrouteAll();
     await page.goto(origin);
-    await page.getByText("4 of 4").waitFor();
+    const up = await net.run("devnet", "up", "--dir", "net", "--followers", "1", "--json");
+    const { followers } = JSON.parse(up) as { followers: { api: string }[] };
+    const follower = await browser.newPage();
+    follower.setDefaultTimeout(60_000);
+    await follower.goto(followers[0]?.api ?? "");
+    const both = (text: string | RegExp) =>
+      Promise.all([page, follower].map((it) => it.getByText(text).waitFor()));
+    await both("4 of 4");
     kill(3);
-    await page
-      .getByText("Validator 3 is down, or cut off from this one. No more can go.")
-      .waitFor();
-    await page.locator(".cell.down", { hasText: "3" }).waitFor();
+    await both(/Validator 3 is down, or cut off from (this one|its source). No more can go./);
+    for (const it of [page, follower]) await it.locator(".cell.down", { hasText: "3" }).waitFor();
     kill(2);
-    await page.getByText(/The network is stalled.*Validators 2, 3 are down/).waitFor();
-    await page.getByText("· stale").waitFor();
+    await both(/The network is stalled.*Validators 2, 3 are down/);
+    await both("· stale");
     await search(page, paid.id);
     await cardOf(page, "Bound and charge").waitFor();
     await search(page, formatAddress(publisher));

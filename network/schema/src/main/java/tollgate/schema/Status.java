@@ -17,7 +17,7 @@ import tollgate.crypto.PublicKey;
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param gaps the heights above that which it lacks
  * @param cutGaps the heights whose cuts a following archive lacks. Absent if there are none
- * @param unlinked the validators that it has no link to
+ * @param unlinked the validators that it, or a follower's source, has no link to
  * @param spares how many more validators can fail at the present load. Absent if it cannot tell
  * @param regions of each member of its committee, by their numbers. Absent unless asked for
  * @param pending deployments that it has admitted and that have no receipt yet

@@ -109,6 +109,7 @@ public final class Validator implements Network.Receiver {
 
   private boolean isOutOfNewest;
   private Optional<Long> sourcesSpares = Optional.empty();
+  private List<Integer> sourcesUnlinked = List.of();
 
   /** Of this epoch or an earlier one. */
   private Optional<Challenge> challenge = Optional.empty();
@@ -554,7 +555,7 @@ public final class Validator implements Network.Receiver {
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
-        isFollower() ? List.of() : epoch.peers().unlinked(),
+        isFollower() ? sourcesUnlinked : epoch.peers().unlinked(),
         spares(voting),
         epoch.role.rules(executor.executedRules()),
         executor.ledger().flatMap(Ledger::storageUse),
@@ -565,9 +566,10 @@ public final class Validator implements Network.Receiver {
         readiness.awaitsDisk());
   }
 
-  /** For a follower: takes what its source says of {@link ValidatorStatus#spares}. */
-  public void onSourcesSpares(Optional<Long> said) {
-    sourcesSpares = said;
+  /** For a follower: takes what its source says of the members. */
+  public void onSourcesView(Optional<Long> spares, List<Integer> unlinked) {
+    sourcesSpares = spares;
+    sourcesUnlinked = unlinked;
   }
 
   /** One that does not vote yet has not heard from the others either. */

@@ -23,7 +23,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param consensus absent while the validator loads its snapshot
  * @param history the receipts that it can answer for
  * @param mempool how many admitted deployments await a receipt
- * @param unlinked the other validators that it has no link to
+ * @param unlinked the other validators that it, or a follower's source, has no link to
  * @param spares how many more members can fail at the present load, if it can tell
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts

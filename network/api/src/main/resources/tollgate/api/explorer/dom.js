@@ -117,6 +117,24 @@ export function count(value) {
   return value.toLocaleString("en-US");
 }
 
+const UNITS = Object.entries({
+  day: 86_400_000n,
+  hour: 3_600_000n,
+  minute: 60_000n,
+  second: 1000n,
+});
+
+/**
+ * In the largest unit that gives a whole number.
+ * @param {number | bigint} ms
+ */
+export function duration(ms) {
+  const found = UNITS.find(([, size]) => ms >= size && BigInt(ms) % size === 0n);
+  if (!found) return `${count(ms)} ms`;
+  const [unit, size] = found;
+  return `${count(BigInt(ms) / size)} ${unit}${ms > size ? "s" : ""}`;
+}
+
 /** @param {number} timeMs */
 export function utc(timeMs) {
   return new Date(timeMs).toISOString().replace("T", " ").replace("Z", " UTC");

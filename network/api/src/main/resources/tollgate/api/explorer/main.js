@@ -13,7 +13,7 @@ import {
   pursePage,
   searchPage,
 } from "./pages.js";
-import { place } from "./place.js";
+import { place, savePlaces } from "./place.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -108,6 +108,10 @@ search.addEventListener("submit", (event) => {
 });
 history.scrollRestoration = "manual";
 addEventListener("hashchange", () => void route());
+addEventListener("pagehide", () => {
+  if (onView) onView.top = scrollY;
+  savePlaces();
+});
 setInterval(() => {
   if (isOnOverview()) overview?.drawTimeline();
 }, FRAME_MS);

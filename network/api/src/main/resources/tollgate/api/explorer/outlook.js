@@ -10,13 +10,18 @@ export function quorumOf(validators) {
   return Math.floor((2 * validators) / 3) + 1;
 }
 
-/**
- * It has no links to validators, so none shows as lost.
- * @param {Status} status
- */
+/** @param {Status} status */
 export const isFollower = (status) => status.validator < 0;
 
-export const FOLLOWER_CANNOT_TELL = "A follower cannot tell which validators are up.";
+/**
+ * A follower has no links to validators, and repeats what its source says, if it has heard.
+ * @param {Status} status
+ */
+export const knowsWhoIsUp = (status) =>
+  !isFollower(status) || status.spares !== undefined || status.unlinked.length > 0;
+
+export const FOLLOWER_CANNOT_TELL =
+  "A follower cannot tell which validators are up until its source says.";
 
 /**
  * A line for the top of every page, or nothing while all is well.
@@ -28,20 +33,21 @@ export function warning(status, before) {
   const { unlinked, phase, height, ageMs } = status;
   const validators = status.regions.length;
   const spare = validators - unlinked.length - quorumOf(validators);
-  const down = unlinked.length === 0 ? "" : `${named(unlinked)} down, or cut off from this one. `;
+  const [kind, viewer] = isFollower(status)
+    ? ["follower", "its source"]
+    : ["validator", "this one"];
+  const down = unlinked.length === 0 ? "" : `${named(unlinked)} down, or cut off from ${viewer}. `;
   const since = `The last cut is ${count(height)}, ${count(Math.round(ageMs / 1000))} s ago.`;
   const isCurrent = ["ready", "filling"].includes(phase);
-  if (isFollower(status))
-    return isCurrent
-      ? undefined
-      : banner(
-          "faulted",
-          `This follower is behind, or the network is stalled. ${FOLLOWER_CANNOT_TELL} ${since}`,
-        );
+  // Only a source that has lost its quorum shows that it is not the follower that is behind.
+  if (isFollower(status) && !isCurrent && spare >= 0) {
+    const who = knowsWhoIsUp(status) ? down : `${FOLLOWER_CANNOT_TELL} `;
+    return banner("faulted", `This follower is behind, or the network is stalled. ${who}${since}`);
+  }
   // One that has just started has neither links nor news, which says nothing of the others.
   const isStuck = phase === "stale" && before?.phase === "stale" && before.height === height;
   if (!isStuck && (spare < 0 || !isCurrent))
-    return banner("faulted", `This validator is not keeping up with the network. ${down}${since}`);
+    return banner("faulted", `This ${kind} is not keeping up with the network. ${down}${since}`);
   if (spare < 0)
     return banner(
       "refused",

@@ -1,6 +1,6 @@
 import { card, count, el, fill } from "./dom.js";
 import { drawTimeline, regionGrid, regionsOf } from "./lanes.js";
-import { FOLLOWER_CANNOT_TELL, isFollower, quorumOf } from "./outlook.js";
+import { FOLLOWER_CANNOT_TELL, knowsWhoIsUp, quorumOf } from "./outlook.js";
 import { plot } from "./plot.js";
 import { figure, receiptTable } from "./receipts.js";
 
@@ -48,7 +48,7 @@ export class Overview {
       this.#grid,
       el(
         "p.note",
-        "Crossed out: this validator has no link to it. Filled: its lane carried deployments in the last minute. Ringed: this one.",
+        "Crossed out: this validator, or this follower's source, has no link to it. Filled: its lane carried deployments in the last minute. Ringed: this one.",
       ),
     ),
     el(
@@ -111,7 +111,7 @@ export class Overview {
     );
     fillUnlessInUse(
       this.#grid,
-      status && !isFollower(status)
+      status && knowsWhoIsUp(status)
         ? regionGrid(this.#regions, cuts, status.validator, status.unlinked)
         : el("p.note", status ? FOLLOWER_CANNOT_TELL : UNKNOWN),
     );
@@ -135,16 +135,15 @@ export class Overview {
       ({ receipts: { executed = 0, refused = 0, faulted = 0 } }) => executed + refused + faulted,
     );
     const validators = this.#regions.flatMap(({ lanes }) => lanes).length;
-    const up = status && !isFollower(status) ? validators - status.unlinked.length : undefined;
+    const up = status && knowsWhoIsUp(status) ? validators - status.unlinked.length : undefined;
     const byLinks = up === undefined ? Infinity : up - quorumOf(validators);
     const spares = `${Math.max(0, Math.min(byLinks, status?.spares ?? Infinity))} more can go`;
-    const unlinkedNote = status?.spares === undefined ? FOLLOWER_CANNOT_TELL : spares;
     return [
       figure("Certified height", count(last.height), `${rate(lately.length)} cuts a second`),
       figure("Deployments a second", rate(answered), "over the whole network"),
       figure("Median wait here", ms(wait?.p50), `p99 ${ms(wait?.p99)}`),
       up === undefined
-        ? figure("Validators up", "–", status ? unlinkedNote : UNKNOWN)
+        ? figure("Validators up", "–", status ? FOLLOWER_CANNOT_TELL : UNKNOWN)
         : figure(
             "Validators up",
             `${count(up)} of ${count(validators)}`,

@@ -271,13 +271,14 @@ async function describePurse(address) {
  * @param {string} label
  */
 export async function namePage(publisher, label) {
-  const [found, history] = await Promise.all([
-    ifCurrent(ifKnown(api.published({ publisher, label })).then((published) => ({ published }))),
-    historyOf(["names", publisher, label]),
-  ]);
+  const found = await ifCurrent(
+    ifKnown(api.published({ publisher, label })).then((published) => ({ published })),
+  );
   const published = found?.published;
   const name = { publisher: hexOf(publisher.toLowerCase()), label };
   const trail = found && !published ? await new Ending().of(name) : undefined;
+  const opener = published?.deployment ?? trail?.opening?.id;
+  const history = await historyOf(["names", publisher, label], undefined, opener);
   const lastWords = trail?.heard ?? [];
   const hasEnded = lastWords.length > 0;
   const absence = trail ? absenceIn(trail) : "Unknown, since this validator is not up to date.";
@@ -419,8 +420,9 @@ export async function searchPage(query) {
 /**
  * @param {string[]} subject
  * @param {string} [purse]
+ * @param {string} [opener] who last published the name. Before rules 8, others could have had it
  */
-async function historyOf(subject, purse) {
+async function historyOf(subject, purse, opener) {
   const holder = el("div");
   /** @type {import("./api.js").Receipt[]} */
   const receipts = [];
@@ -440,7 +442,16 @@ async function historyOf(subject, purse) {
       "p.note",
       `Nothing more since cut ${count(page.retainedFromHeight)}, the oldest kept here.`,
     );
-    fill(holder, receipts.length > 0 && receiptTable(receipts, purse), page.more ? older : end);
+    const own = receipts.findLastIndex(({ id, status }) => id === opener && status !== "follow-up");
+    const before = own < 0 ? [] : receipts.slice(own + 1);
+    fill(
+      holder,
+      receipts.length > 0 &&
+        receiptTable(receipts.slice(0, receipts.length - before.length), purse),
+      before.length > 0 && el("h3", "Before this contract had the name"),
+      before.length > 0 && receiptTable(before),
+      page.more ? older : end,
+    );
     here.pages = Math.max(here.pages, depth);
     // If that fails, the button is still there.
     if (page.more && depth < here.pages) await extend(page.cursor, depth + 1).catch(console.warn);

@@ -1,7 +1,13 @@
-// Where the reader was on each page that Back or Forward may return to.
+// Where the reader was on each page that Back, Forward or a reload may return to.
 
-/** @type {Map<unknown, {pages: number, top: number}>} */
-const places = new Map();
+/** @typedef {{pages: number, top: number}} Place */
+
+const SAVED = "places";
+const SAVED_MAX = 200;
+
+/** @type {unknown} */
+const saved = JSON.parse(storage()?.getItem(SAVED) ?? "[]");
+const places = new Map(/** @type {[unknown, Place][]} */ (saved));
 
 /** That of the browser's present entry: how many pages of history it shows, and how far down. */
 export function place() {
@@ -9,4 +15,18 @@ export function place() {
   const here = places.get(history.state) ?? { pages: 1, top: 0 };
   places.set(history.state, here);
   return here;
+}
+
+/** For when the tab leaves the explorer, or loads it again. */
+export function savePlaces() {
+  storage()?.setItem(SAVED, JSON.stringify([...places].slice(-SAVED_MAX)));
+}
+
+/** A browser that blocks cookies blocks this too. */
+function storage() {
+  try {
+    return sessionStorage;
+  } catch {
+    return undefined;
+  }
 }

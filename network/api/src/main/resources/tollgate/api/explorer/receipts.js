@@ -1,4 +1,5 @@
 // The pieces that show receipts and programs, wherever they appear.
+import { formatAddress } from "./address.js";
 import { assetLink, isToken } from "./assets.js";
 import { card, count, cutLink, el, facts, hashLink, link, table, utc } from "./dom.js";
 import { topicOf } from "./ids.js";
@@ -60,7 +61,8 @@ function fuel({ status, charge, bound }) {
  * @param {Receipt} receipt
  * @param {string} [purse]
  */
-function gist({ refusal, faults, events, output, references = [] }, purse) {
+function gist(receipt, purse) {
+  const { refusal, faults, events, output, references = [] } = receipt;
   const given = references.find(
     ({ payer, payee }) => payer && [payer, payee].includes(purse ?? payer),
   );
@@ -70,7 +72,23 @@ function gist({ refusal, faults, events, output, references = [] }, purse) {
   // A part of a value could pass for the whole.
   return said && said.length > GIST_LENGTH_MAX
     ? el("span.note", `${count(said.length)} characters. Open the deployment to read them.`)
-    : said;
+    : said && withAddresses(said, [receipt]);
+}
+
+/**
+ * A value has no types, so 32 bytes are shown as an address only if the receipts show that they are one.
+ * @param {string} value
+ * @param {Receipt[]} receipts
+ */
+function withAddresses(value, receipts) {
+  const known = receipts.flatMap(({ items = [], events, names }) => [
+    ...items.flatMap(({ purse, counterparty }) => [purse, counterparty]),
+    ...events.map(({ topic }) => topic),
+    ...names.map(({ publisher }) => publisher).filter((it) => /[^0]/.test(it)),
+  ]);
+  return value.replace(/\b[0-9a-f]{64}\b/g, (hex) =>
+    known.includes(hex) ? formatAddress(hex) : hex,
+  );
 }
 
 /**
@@ -214,7 +232,7 @@ export function effectCards(receipt) {
   const told = events.map(({ topic, value, emitter }) => [
     emitter ? hashLink("deployment", emitter.deployment) : "unknown",
     topicLink(topic),
-    el("code", value),
+    el("code", withAddresses(value, parts)),
   ]);
   // Those under the zero address are the receipt's notes on itself.
   const called = names
@@ -222,7 +240,8 @@ export function effectCards(receipt) {
     .map(({ publisher, label }) => [nameLink({ publisher, label }), hashLink("purse", publisher)]);
   return [
     faults.length > 0 && card("Faults", ...faults.map(describeFault)),
-    output.length > 0 && card("Output", ...output.map((line) => el("pre", line))),
+    output.length > 0 &&
+      card("Output", ...output.map((line) => el("pre", withAddresses(line, parts)))),
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
     references.length > 0 &&
       card("References", table(["Given by", "Payee", "#Amount", "Text"], references)),

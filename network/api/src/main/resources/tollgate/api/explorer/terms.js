@@ -1,7 +1,7 @@
 // What a running contract was deployed with, and who can change it. Every page shows it alike.
 import { formatAddress } from "./address.js";
 import { assetLink } from "./assets.js";
-import { card, count, el, facts, hashLink, link, table, utc } from "./dom.js";
+import { card, count, duration, el, facts, hashLink, link, table, utc } from "./dom.js";
 
 /**
  * @import { Name, Program, Tokens } from "./api.js"
@@ -48,7 +48,12 @@ const hasOnlyAddresses = (type) => !/Wide|Asset|Bytes/.test(type);
 /** @param {unknown} value */
 export function shown(value, type = "") {
   const id = type === "Asset" && /** @type {Tagged} */ (value).bytes;
-  return id ? assetLink(id) : el("code", written(value, hasOnlyAddresses(type)));
+  if (id) return assetLink(id);
+  const text = written(value, hasOnlyAddresses(type));
+  // No type says that a number is a time, so one from 2001 to 2286 is shown both ways.
+  return /^\d{13}$/.test(text) && ["", "Int"].includes(type)
+    ? el("span", el("code", text), el("span.note", ` as a time, ${utc(Number(text))}`))
+    : el("code", text);
 }
 
 /**
@@ -80,7 +85,7 @@ function changes({ program, upgrade, upgradeProgram, upgradable }) {
               "span",
               "By ",
               hashLink("purse", upgradable.admin),
-              `, who can take all that it holds after ${count(upgradable.noticeMs)} ms of notice`,
+              `, who can take all that it holds after ${duration(upgradable.noticeMs)} of notice`,
             )
           : "No. Its code is final",
         "Next code":
