@@ -19,14 +19,14 @@ import tollgate.validator.metrics.Count;
 
 /** A call that overtakes its publisher, when its payer has no room left to wait in. */
 class CrowdedOutTest {
-  private static final String BELL =
-      "new ring in { publish ring as \"ring\" | contract ring() = { Nil } }";
+  static final String BELL = "new ring in { publish ring as \"ring\" | contract ring() = { Nil } }";
+  static final String RINGING = "import ring = \"ring\" from \"bell.rho\"\nring!()";
 
-  private final Bytes ringing = prove("import ring = \"ring\" from \"bell.rho\"\nring!()");
+  private final Bytes ringing = prove(RINGING);
   private final Rig rig = new Rig(1);
   private final Deployment bell = rig.deployments.run(prove(BELL), 2, rig.window(60_000));
 
-  private static Bytes prove(String source) {
+  static Bytes prove(String source) {
     Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> BELL));
     return Bytes.wrap(Prover.prove(source, options).orThrow().program().bytes());
   }
