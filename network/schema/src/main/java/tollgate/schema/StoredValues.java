@@ -1,7 +1,18 @@
 package tollgate.schema;
 
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
+import static tollgate.kernel.service.StoredForm.BYTES;
+import static tollgate.kernel.service.StoredForm.FALSE;
+import static tollgate.kernel.service.StoredForm.KEY_BYTES;
+import static tollgate.kernel.service.StoredForm.KEY_TEXT;
+import static tollgate.kernel.service.StoredForm.LIST;
+import static tollgate.kernel.service.StoredForm.NEGATIVE_WIDE;
+import static tollgate.kernel.service.StoredForm.OTHER_ASSET;
+import static tollgate.kernel.service.StoredForm.POSITIVE_WIDE;
+import static tollgate.kernel.service.StoredForm.TEXT;
+import static tollgate.kernel.service.StoredForm.TOKENS;
+import static tollgate.kernel.service.StoredForm.TRUE;
+import static tollgate.kernel.service.StoredForm.TUPLE;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,27 +22,11 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
+import tollgate.kernel.service.StoredForm;
 import tollgate.kernel.service.Type;
 
-/**
- * A service's values and keys as its tables store them, for readers of proofs. The runtime's {@code
- * ValueCodec} writes them.
- */
+/** A service's values and keys in their {@link StoredForm}, as data for readers of proofs. */
 final class StoredValues {
-  private static final int FALSE = 0;
-  private static final int TRUE = 1;
-  private static final int BYTES = 2;
-  private static final int TEXT = 3;
-  private static final int KEY_BYTES = 4;
-  private static final int KEY_TEXT = 5;
-  private static final int TUPLE = 6;
-  private static final int LIST = 7;
-  private static final int TOKENS = 8;
-  private static final int OTHER_ASSET = 9;
-  private static final int NEGATIVE_WIDE = 22;
-  private static final int ZERO = 32;
-  private static final int POSITIVE_WIDE = 41;
-
   private StoredValues() {}
 
   /** A stack is its count. */
@@ -41,8 +36,8 @@ final class StoredValues {
       case FALSE, TRUE -> new Data.Bool(tag == TRUE);
       case BYTES -> blob(in.bytes(in.remaining()));
       case TEXT -> text(in.bytes(in.remaining()));
-      case KEY_BYTES -> blob(unescaped(in));
-      case KEY_TEXT -> text(unescaped(in));
+      case KEY_BYTES -> blob(StoredForm.readEscaped(in));
+      case KEY_TEXT -> text(StoredForm.readEscaped(in));
       case TUPLE -> new Data.Tuple(in.list(in.remaining(), StoredValues::read));
       case LIST -> new Data.ListOf(in.list(in.remaining(), StoredValues::read));
       case TOKENS, OTHER_ASSET -> {
@@ -52,14 +47,7 @@ final class StoredValues {
         yield new Data.Int(count);
       }
       case NEGATIVE_WIDE, POSITIVE_WIDE -> blob(in.raw(Type.WIDE_BYTES));
-      default -> {
-        byte[] low = in.raw(tag < ZERO ? ZERO - 1 - tag : tag - ZERO);
-        long number = tag < ZERO ? -1 : 0;
-        for (byte next : low) {
-          number = number << Byte.SIZE | Byte.toUnsignedInt(next);
-        }
-        yield new Data.Int(number);
-      }
+      default -> new Data.Int(StoredForm.readInt(tag, in));
     };
   }
 
@@ -85,12 +73,12 @@ final class StoredValues {
     }
     return switch (key) {
       case Data.Bool(boolean truth) -> out.u8(truth ? TRUE : FALSE);
-      case Data.Int(long number) -> writeInt(number, out);
+      case Data.Int(long number) -> StoredForm.writeInt(number, out);
       case Data.Text(String text) ->
-          escaped(text.getBytes(StandardCharsets.UTF_8), out.u8(KEY_TEXT));
+          StoredForm.writeEscaped(text.getBytes(StandardCharsets.UTF_8), out.u8(KEY_TEXT));
       case Data.Blob(Bytes bytes) when type.kind() == Type.Kind.WIDE ->
           out.u8(bytes.array()[0] < 0 ? NEGATIVE_WIDE : POSITIVE_WIDE).raw(bytes.array());
-      case Data.Blob(Bytes bytes) -> escaped(bytes.array(), out.u8(KEY_BYTES));
+      case Data.Blob(Bytes bytes) -> StoredForm.writeEscaped(bytes.array(), out.u8(KEY_BYTES));
       default -> key.size() == 0 ? out.u8(TUPLE).nat(0) : writePrefix(key.children(), type, out);
     };
   }
@@ -114,32 +102,6 @@ final class StoredValues {
       case LIST -> new Data.ListOf(List.of());
       case TUPLE -> padded(new Data.Tuple(List.of()), type);
     };
-  }
-
-  private static Encoder writeInt(long number, Encoder out) {
-    int length = Math.ceilDiv(BigInteger.valueOf(number).bitLength(), Byte.SIZE);
-    byte[] all = ByteBuffer.allocate(Long.BYTES).putLong(number).array();
-    return out.u8(number < 0 ? ZERO - 1 - length : ZERO + length)
-        .raw(all, Long.BYTES - length, length);
-  }
-
-  /** Each 0 is followed by 1, and two end it. */
-  private static Encoder escaped(byte[] bytes, Encoder out) {
-    for (byte next : bytes) {
-      out.u8(next);
-      if (next == 0) {
-        out.u8(1);
-      }
-    }
-    return out.u8(0).u8(0);
-  }
-
-  private static byte[] unescaped(Decoder in) {
-    Encoder bytes = new Encoder();
-    for (int next = in.u8(); next != 0 || in.u8() != 0; next = in.u8()) {
-      bytes.u8(next);
-    }
-    return bytes.toArray();
   }
 
   private static Data blob(byte[] bytes) {

@@ -49,26 +49,7 @@ final class AccountCommand {
         description = "The account: its account file, or its first key's file or dev:N.")
     String from = "";
 
-    @Option(
-        names = "--owner",
-        required = true,
-        paramLabel = "KEY",
-        description =
-            "A key file, an account file, dev:N or a public key. Repeat it for each owner. Each new one must sign.")
-    List<String> owners = List.of();
-
-    @Option(
-        names = "--threshold",
-        paramLabel = "N",
-        description = "How many owners must sign. Default: 1.")
-    int threshold = 1;
-
-    @Option(
-        names = "--save",
-        required = true,
-        paramLabel = "FILE",
-        description = "The account file to write for the new owners. It must not exist yet.")
-    Path save;
+    @Mixin NextOwners owners;
 
     @Option(
         names = "--keep-limited",
@@ -79,9 +60,8 @@ final class AccountCommand {
 
     @Override
     public int run(Console console) throws IOException {
-      AccountFile.requireFree(save);
-      List<PublicKey> next = References.publicKeys(owners);
-      List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
+      AccountFile.requireFree(owners.save);
+      List<PublicKey> next = owners.keys();
 
       try (Target target = signing.sending.open()) {
         Signing.Party party = signing.gatherAsOwners(from);
@@ -96,7 +76,7 @@ final class AccountCommand {
                     .filter(it -> it.version() >= account.owners().version())
                     .orElse(account.owners())
                 : account.owners();
-        Owners after = present.replacedBy(threshold, next);
+        Owners after = present.replacedBy(owners.threshold, next);
         if (keepsLimited) {
           after = after.keepingLimitedOf(present);
         } else if (!present.limited().isEmpty()) {
@@ -104,13 +84,13 @@ final class AccountCommand {
         }
         Signatory successor =
             isOnline
-                ? ownership.succeeding(after, atHand)
-                : Signatory.of(after, References.signatories(atHand));
+                ? ownership.succeeding(after, owners.atHand())
+                : Signatory.of(after, References.signatories(owners.atHand()));
         int exitCode = signing.change(party, successor, console);
         if (exitCode == OK && !signing.sending.isDryRun) {
-          AccountFile.create(save, after, atHand);
+          AccountFile.create(owners.save, after, owners.atHand());
           console.progress(
-              "Wrote " + save + ". Once the change has run, use it in place of " + from);
+              "Wrote " + owners.save + ". Once the change has run, use it in place of " + from);
         }
         return exitCode;
       }

@@ -3,7 +3,6 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,32 +79,13 @@ final class Recoveries {
             "A guardian's key file or account file that is here. The first pays. Others sign a file from --out.")
     List<String> guardians = List.of();
 
-    @Option(
-        names = "--owner",
-        required = true,
-        paramLabel = "KEY",
-        description =
-            "A key file, an account file or a public key. Repeat it for each. Each must sign.")
-    List<String> owners = List.of();
-
-    @Option(
-        names = "--threshold",
-        paramLabel = "N",
-        description = "How many of them must sign. Default: 1.")
-    int threshold = 1;
-
-    @Option(
-        names = "--save",
-        required = true,
-        paramLabel = "FILE",
-        description = "The account file to write for the new owners. It must not exist yet.")
-    Path save;
+    @Mixin NextOwners owners;
 
     @Mixin Signing signing;
 
     @Override
     public int run(Console console) throws IOException {
-      AccountFile.requireFree(save);
+      AccountFile.requireFree(owners.save);
       try (Target target = signing.sending.open()) {
         Owners present =
             find(References.address(account), target)
@@ -117,21 +97,22 @@ final class Recoveries {
                             "not-authorized",
                             "that account has no guardians, so it cannot be recovered"));
         Ownership ownership = new Ownership(target);
-        List<String> atHand = owners.stream().filter(it -> !References.isPasted(it)).toList();
         Signatory next =
             ownership.succeeding(
-                present.recoveredBy(threshold, References.publicKeys(owners)), atHand);
+                present.recoveredBy(owners.threshold, owners.keys()), owners.atHand());
         Signatory proposers =
             Signatory.of(Signatory.asSeenByGuardians(present), References.signatories(guardians))
                 .as(Role.GUARDIANS);
         int exitCode =
             signing.change(signing.gatherFor(proposers, guardians.getFirst()), next, console);
         if (exitCode == OK && !signing.sending.isDryRun) {
-          AccountFile.create(save, next.owners(), atHand);
+          AccountFile.create(owners.save, next.owners(), owners.atHand());
           console.progress(
               "Wrote %s. When the proposal has stood for %s, run: tollgate account finish --from %s"
                   .formatted(
-                      save, Validity.text(present.guardians().orElseThrow().delayMs()), save));
+                      owners.save,
+                      Validity.text(present.guardians().orElseThrow().delayMs()),
+                      owners.save));
         }
         return exitCode;
       }
