@@ -32,7 +32,7 @@ function forEachSigner(
 }
 
 function asSponsor(intent: Intent, program: Uint8Array, key: PublicKey): string | undefined {
-  if (!owns(intent, 0, key)) return "this key does not own the purse that pays the fuel";
+  if (!owns(intent, 0, key)) return "this key signs for someone who does not own the paying purse";
   if (!sponsors(intent, key))
     return "the caller owns the paying purse, so it can speak for the sponsor";
   return useOf(intent, program, (purse) => owns(intent, purse, key));

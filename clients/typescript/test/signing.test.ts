@@ -130,7 +130,7 @@ test("an account keeps its address while its keys change", async () => {
       purses: { payer: Purse.of(b) },
     }).toText(),
   );
-  assert.throws(() => theft.sponsoredBy(b), /does not own the purse/);
+  assert.throws(() => theft.sponsoredBy(b), /does not own the paying purse/);
   assert.throws(() => theft.allowingFaults().signedBy(b), /a sponsor gives only/);
 
   // An owner who replaces their own key keeps their place, and the old key loses it.

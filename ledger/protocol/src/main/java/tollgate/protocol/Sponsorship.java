@@ -33,6 +33,13 @@ public final class Sponsorship {
     return forEachSigner(deployment, key, signer -> asSponsor(deployment, signer));
   }
 
+  /** The same, but for a key whose holder means it to sign for the caller too. */
+  public static Optional<String> excessBesideCalling(Deployment deployment, PublicKey key) {
+    PublicKey caller = deployment.intent().signers().getFirst();
+    return forEachSigner(
+        deployment, key, it -> it.equals(caller) ? Optional.empty() : asSponsor(deployment, it));
+  }
+
   /** One signature counts for every account for which the intent lists its key. */
   private static Optional<String> forEachSigner(
       Deployment deployment, PublicKey key, Function<PublicKey, Optional<String>> excess) {
@@ -46,7 +53,7 @@ public final class Sponsorship {
     Intent intent = deployment.intent();
     List<PublicKey> owners = intent.purses().getFirst().policy().keys();
     if (!owners.contains(key)) {
-      return Optional.of("this key does not own the purse that pays the fuel");
+      return Optional.of("this key signs for someone who does not own the paying purse");
     }
     if (owners.contains(intent.signers().getFirst())) {
       return Optional.of("the caller owns the paying purse, so it can speak for the sponsor");

@@ -103,6 +103,12 @@ final class Signing {
           .toList();
     }
 
+    boolean isCallers(UserKey key) {
+      return !keys.isEmpty()
+          && keys.getFirst().allKeys().stream()
+              .anyMatch(it -> it.publicKey().equals(key.publicKey()));
+    }
+
     boolean isLimited() {
       return !keys.isEmpty() && keys.getFirst().role() == Role.LIMITED;
     }
@@ -275,7 +281,7 @@ final class Signing {
             : unsigned;
     for (UserKey key : party.allKeys()) {
       if (deployment.awaitedSigners().contains(key.publicKey())) {
-        deployment = sponsorLimit.sign(deployment, key);
+        deployment = sponsorLimit.sign(deployment, key, party.isCallers(key));
       }
     }
     for (Purse purse : deployment.intent().purses()) {

@@ -15,10 +15,14 @@ final class SponsorLimit {
           "Let the program draw on, or speak for, a payer who is not the caller, or a key that signs a file.")
   boolean allowsDraws;
 
-  Deployment sign(Deployment deployment, UserKey key) {
-    return !allowsDraws && Sponsorship.isSponsor(deployment.intent(), key.publicKey())
-        ? sponsor(deployment, key)
-        : deployment.fundedBy(key);
+  /** {@code isCallers} says that the key was also given as one of the caller's owners. */
+  Deployment sign(Deployment deployment, UserKey key, boolean isCallers) {
+    if (allowsDraws || !Sponsorship.isSponsor(deployment.intent(), key.publicKey())) {
+      return deployment.fundedBy(key);
+    }
+    return isCallers
+        ? unless(Sponsorship.excessBesideCalling(deployment, key.publicKey()), deployment, key)
+        : sponsor(deployment, key);
   }
 
   /** For a file, whose writer chose this key's role. To sign again gives nothing more. */

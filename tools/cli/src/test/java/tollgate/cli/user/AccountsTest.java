@@ -202,6 +202,17 @@ class AccountsTest {
   }
 
   @Test
+  void anOwnerPaysForItsAccountsCallAndGivesNoMore() throws IOException {
+    must("account owners --from dev:80 --owner dev:81 --save paid.account");
+    desk.awaitLaggards();
+    must("transfer 10 --from paid.account --to dev:1 --payer dev:81");
+
+    Files.writeString(folder.resolve("bond.rho"), "deposit(draw(payer, 900), deployer())");
+    assertThat(desk.run("deploy bond.rho --key paid.account --payer dev:81").err())
+        .contains("draws on payer");
+  }
+
+  @Test
   void aGuardianPaysForItsProposalFromTheLibrary() throws IOException {
     must("account guardians --from dev:65 --guardian dev:66");
     desk.awaitLaggards();
