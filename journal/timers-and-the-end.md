@@ -32,4 +32,4 @@ So a timer that renews itself from a stack takes its `else`, which is what 0.7.0
 
 ## The model
 
-The soundness model had come to ask `TimedMethods`, as the machine does, so a mistake there would have passed in both. It now has its own walk, `EndMoves`. It settles timers past the end by itself too, but asks `OwedElse` what kind each is.
+The soundness model had come to ask `TimedMethods`, as the machine does, so a mistake there would have passed in both. It now has its own walk, `EndMoves`. It also works out for itself, in `LateElse`, what a timer past the end is owed.

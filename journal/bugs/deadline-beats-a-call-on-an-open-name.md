@@ -25,6 +25,8 @@ A contract with a dear name that passes calls on to such a literal name is refus
 | Refuse every long run that sends on an open name | It needs no search, but refuses `contract @"loop"` and a sum that is sent to `@"result"`, which meet no deadline |
 | Refuse every long run that sends on a computed name | Built. It refused about 20 cases of the ledger's own tests, which fill a table with `@i!(x)`. So a bare counter is left out, and so are names of a form that the program listens on itself |
 
+**What failed.** A model tester got five programs past the first version. It passed a name that *may* be the program's own, such as a helper's parameter that is once a new name and once an argument, and every computed name once the program listened on any. Now one that may be an argument or a literal counts, and forms must agree in all their literals.
+
 **Cost.** A long loop that sends on computed names for others, such as `@("job", i)`, must be split among deployments. A stranger who listens on an open name, with a deadline, can have long calls on it refused, at no charge. That stranger could as well take their messages.
 
 **Left.** [What the merge cannot know](deadline-beats-endless-call.md): work in another contract, a listener that comes after the call was accepted, and those two kinds of computed name.

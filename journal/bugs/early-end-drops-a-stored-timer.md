@@ -17,7 +17,11 @@
 | Sets itself again from a stack | Its `else`, at the end, unless that returns in place of code which has run, or aborts |
 | Any other | Its turn, at its own time. Calls stay refused, and `on end` waits |
 
-A timer now keeps its place in the code, its caller and the locals that its `else` uses, up to 256 bytes. One that earlier rules set kept none of these. Its place is then inferred from its method, and its locals from its arguments.
+A timer now keeps its place in the code, its caller and the locals that its `else` uses, up to 256 bytes. After an upgrade that `else` is gone, and the timer keeps its turn.
+
+**A timer from before the switch** kept none of these. It is settled only if its method and its time leave no doubt that an `else` is owed, and its locals are then taken from its arguments. If another place could have set it, or the service has been upgraded, it is dropped as before. No rule can do better, since the same stored bytes then stand for a timer that is owed and one that is not. Each timer that a chain sets after the switch is covered.
+
+**What failed.** At first such a timer was taken for its chain's renewal. A model tester closed a payroll before its start date, and the worker got all 50 from an `else` that was not that timer's.
 
 **Where the locals are gone,** because the timer was set before the switch or they are a stack or too large, the `else` cannot run. The timer gets its turn, so a chain pays one more period before it takes its `else`. If that `else` would only have emitted an event, the timer is dropped as before: no money moves for the sake of an event.
 

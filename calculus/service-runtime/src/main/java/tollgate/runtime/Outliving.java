@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.OwedElse;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
 import tollgate.machine.edition.Gate;
 import tollgate.runtime.value.Stack;
@@ -40,8 +41,8 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
 
   /**
    * What a timer keeps of the place that sets it. That is nothing if its {@code else} is not owed,
-   * and otherwise the program's hash, the place's index, its locals if they can be kept, and its
-   * caller if it has one.
+   * and otherwise the program's hash, the place's index, its locals if they can be kept, its caller
+   * if it has one, and whether the else only tells.
    */
   static Value originOf(Deployed service, List<OwedElse> all, int index, Frame frame) {
     if (index < 0) {
@@ -56,16 +57,20 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
         Value.of(service.program().hash()),
         new Value.Int(index),
         canBeKept ? kept : Value.Items.UNIT,
-        frame.caller == null ? Value.of("") : Value.of(frame.caller));
+        frame.caller == null ? Value.of("") : Value.of(frame.caller),
+        Value.of(all.get(index).onlyTells()));
   }
 
-  /** The code in force decides, as it does what the timer's turn is. */
-  static Outliving of(Layout.Timer timer, Deployed service, List<OwedElse> all) {
+  static Outliving of(Layout.Timer timer, Deployed service, ServiceCut cut) {
+    List<OwedElse> all = cut.owedElses(service);
     Value[] origin = timer.origin() == null ? null : ((Value.Items) timer.origin()).items();
-    if (origin != null && origin.length == 0) {
+    if (origin == null) {
+      return service.upgrade() == null ? inferred(timer, service, cut) : withNoElse(false);
+    }
+    if (origin.length == 0) {
       return withNoElse(false);
     }
-    if (origin != null && service.program().hash().equals(Scope.addressOf(origin[0]))) {
+    if (service.program().hash().equals(Scope.addressOf(origin[0]))) {
       OwedElse place = all.get((int) ((Value.Int) origin[1]).value());
       Value[] slots = new Value[place.setter().slots()];
       Value[] locals = ((Value.Items) origin[2]).items();
@@ -75,16 +80,37 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
       }
       return of(place, new Frame(slots, Scope.addressOf(origin[3])));
     }
-    // Earlier rules or earlier code set it. Of a chain's timers, all but the first are renewals.
-    List<OwedElse> places =
-        all.stream()
-            .filter(it -> service.timerNumber(it.timer().method()) == timer.method())
+    return withNoElse(origin[4] == Value.Bool.FALSE);
+  }
+
+  /**
+   * For one that earlier rules set. Nothing runs on a guess: an {@code else} only if no other place
+   * can have set it, and its turn only if each that can owes more than an event.
+   */
+  private static Outliving inferred(Layout.Timer timer, Deployed service, ServiceCut cut) {
+    long places =
+        cut.timerPlaces(service).stream().filter(it -> mayHaveSet(it, timer, service)).count();
+    List<OwedElse> owed =
+        cut.owedElses(service).stream()
+            .filter(it -> mayHaveSet(it.timer(), timer, service))
             .toList();
-    List<OwedElse> renewals = places.stream().filter(OwedElse::renews).toList();
-    List<OwedElse> likely = renewals.isEmpty() ? places : renewals;
-    return likely.size() == 1
-        ? of(likely.getFirst(), frameIn(timer, likely.getFirst()))
-        : withNoElse(!likely.stream().allMatch(OwedElse::onlyTells));
+    if (owed.isEmpty() || owed.size() < places) {
+      return withNoElse(false);
+    }
+    return places == 1
+        ? of(owed.getFirst(), frameIn(timer, owed.getFirst()))
+        : withNoElse(owed.stream().noneMatch(OwedElse::onlyTells));
+  }
+
+  /** A timer for {@code now()} is never past the end, and one for a given time has that time. */
+  private static boolean mayHaveSet(Term.Schedule place, Layout.Timer timer, Deployed service) {
+    return place.method() == timer.method()
+        && switch (place.timeMs()) {
+          case Term.Apply it -> it.op() != Primitive.NOW;
+          case Term.Given it ->
+              service.charter().bindings().valueOf(it).equals(new Value.Int(timer.dueMs()));
+          default -> true;
+        };
   }
 
   private static Outliving of(OwedElse place, Frame frame) {

@@ -23,6 +23,7 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Term;
 import tollgate.kernel.service.TimedMethods;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
@@ -85,6 +86,7 @@ public final class ServiceCut {
   private final Map<Hash, Boolean> fixedEnds = new HashMap<>();
   private final IdentityHashMap<VerifiedProgram, List<OwedElse>> owedElses =
       new IdentityHashMap<>();
+  private final Map<Hash, List<Term.Schedule>> timerPlaces = new HashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -370,6 +372,12 @@ public final class ServiceCut {
     return has(Outliving.IS_OWED_A_TURN) && service.service().ending() != null
         ? owedElses.computeIfAbsent(service.program(), it -> OwedElse.in(it.program()))
         : List.of();
+  }
+
+  /** Likewise. */
+  List<Term.Schedule> timerPlaces(Deployed service) {
+    VerifiedProgram code = service.program();
+    return timerPlaces.computeIfAbsent(code.hash(), _ -> TimedMethods.places(code.program()));
   }
 
   VerifiedProgram postman(Shape shape) {

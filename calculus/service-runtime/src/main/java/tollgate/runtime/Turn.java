@@ -122,10 +122,13 @@ final class Turn {
       return Optional.of(upgrade(posted));
     }
     Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
-    List<OwedElse> owed = entry == null ? List.of() : cut.owedElses(service);
-    return entry == null || timer == null || owed.isEmpty()
-        ? end()
-        : settle(entry, timer, Outliving.of(timer, service, owed));
+    boolean mayOwe =
+        entry != null
+            && cut.has(Outliving.IS_OWED_A_TURN)
+            && (service.upgrade() != null || !cut.owedElses(service).isEmpty());
+    return entry != null && timer != null && mayOwe
+        ? settle(entry, timer, Outliving.of(timer, service, cut))
+        : end();
   }
 
   private void lift(OrderedMap.Entry entry, Layout.Timer timer) {

@@ -56,6 +56,26 @@ class LateOpenCallsTest {
     assertThat(outcomes).containsOnly(IN_TIME, REFUSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@name!(1) | for (_ <- @{name.length()}) { Nil }",
+        "@name!(1) | for (_ <- @{name ++ \"/reply\"}) { Nil }",
+        "@{name ++ \"\"}!(1) | for (_ <- @{name ++ \"/reply\"}) { Nil }",
+        "tell!(*k) | tell!(name)",
+        "@\"log\"!(0) | tell!(\"log\") | tell!(name)",
+        "tell!(i - 1) | tell!(name)",
+        "try { @{[*k, name].nth(1)}!(1) } else { Nil }"
+      })
+  void andOneThatAlsoUsesNamesOfItsOwn(String send) {
+    exchange.cut(exchange.deploy(0, ESCROW.formatted(CONFIRM)));
+    String source =
+        "param name: String\nnew k, tell in { contract tell(c) = { try { c!(1) } else { Nil } } | %s }"
+            .formatted(looping(30_000, send));
+
+    assertThat(race(exchange.sendTo(1, source, new Data.Text("confirm")))).isEqualTo(REFUSED);
+  }
+
   @Test
   void soIsOneBesideTheContractInItsFirstCut() {
     CheckedCut.Entry call = exchange.deploy(0, looping(30_000, CONFIRM + "!(1)"));
@@ -140,6 +160,7 @@ class LateOpenCallsTest {
         "@\"result\"!(1)",
         "@\"patient\"!(1)",
         "@i!(1)",
+        "new k in { @[*k, \"part\"]!(1) }",
         "new k, own in { contract own(ret) = { ret!(1) } | own!(*k) | for (_ <- k) { Nil } }",
         "@(\"slot\", i)!(1) | for (_ <- @(\"slot\", i)) { Nil }"
       })

@@ -23,7 +23,7 @@ import tollgate.state.ServiceStory.Published;
 class OutlivingTimersTest {
   private static final String SERVICE =
       """
-      ends by 2_000_000 to owner {
+      ends by 2_000_000 to owner %s {
         cell fuel: Stack = draw(owner, 900)
         cell wages: Stack = draw(owner, 50)
         cell paid: Bool
@@ -58,6 +58,45 @@ class OutlivingTimersTest {
                 .formatted(otherwise));
     assertThat(eventsOnceClosed(s)).containsExactly("10", "40", "\"end\"");
     assertThat(exchange.nowMs).isLessThan(1_060_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1_500_000", "now() + 60_000"})
+  void butNoTimerTakesTheElseOfAnotherPlace(String start) {
+    Published s =
+        deploy(
+            """
+            private method pay() { give(10); pay() at now() + 60_000 from fuel else give(50) }
+            on start { pay() at %s from fuel else abort "dry" }"""
+                .formatted(start));
+    assertThat(eventsOnceClosed(s)).isEmpty();
+  }
+
+  @Test
+  void aRenewalIsToldFromAStartOnAGivenDate() {
+    Published s =
+        deploy(
+            """
+            private method pay() { give(10); pay() at now() + 60_000 from fuel else give(50) }
+            on start { pay() at 1_005_000 from fuel else abort "dry" }""");
+    exchange.nowMs = 1_005_000;
+    assertThat(eventsOnceClosed(s)).containsExactly("10", "40");
+  }
+
+  /** Rules 7 did not note that anything was owed. */
+  @Test
+  void aTimerOfReplacedCodeKeepsItsTurn() {
+    String upgradable = "upgradable by owner after 1000";
+    String members =
+        "private method pay() { give(10) }\n method owe() { pay() at 1_500_000 else %s }\n method soon() { pay() at 1_400_000 }";
+    Published s =
+        story.deployAsOldBytes("s", SERVICE.formatted(upgradable, members.formatted("give(50)")));
+    story.call(1, "s.owe()", s);
+    story.upgrade(s, SERVICE.formatted(upgradable, members.formatted("()")));
+    story.call(1, "s.soon()", s);
+    assertThat(eventsOnceClosed(s))
+        .filteredOn("10"::equals)
+        .hasSize(setUnder == Edition.RULES_8 ? 1 : 0);
   }
 
   @Test
@@ -160,7 +199,7 @@ class OutlivingTimersTest {
   }
 
   private Published deploy(String members) {
-    return story.deployAsOldBytes("s", SERVICE.formatted(members));
+    return story.deployAsOldBytes("s", SERVICE.formatted("", members));
   }
 
   private List<String> eventsOnceClosed(Published service) {

@@ -21,24 +21,32 @@ public final class TimedMethods {
 
   /** Their names, in order. */
   public static Set<String> in(Program program) {
+    List<Routine> methods = Objects.requireNonNull(program.service()).methods();
+    Set<String> names = new TreeSet<>();
+    places(program).forEach(it -> names.add(methods.get(it.method()).signature().name()));
+    return names;
+  }
+
+  /** The terms that set their timers. */
+  public static List<Term.Schedule> places(Program program) {
     Service service = Objects.requireNonNull(program.service());
     List<Routine> routines = new ArrayList<>(service.methods());
     routines.add(Objects.requireNonNull(program.direct()).entry());
     if (service.ending() != null) {
       routines.add(service.ending().onEnd());
     }
-    Set<String> names = new TreeSet<>();
+    List<Term.Schedule> places = new ArrayList<>();
     for (Routine routine : routines) {
       for (Term term : Subterms.of(routine.body())) {
         if (term instanceof Term.Schedule it) {
-          names.add(service.methods().get(it.method()).signature().name());
+          places.add(it);
         }
       }
     }
-    return names;
+    return places;
   }
 
-  /** The same, each with whether it may abort. */
+  /** Their names, each with whether it may abort. */
   public static Map<String, Boolean> waiting(Program program) {
     Set<String> aborting = aborting(program);
     Map<String, Boolean> timed = new TreeMap<>();

@@ -16,7 +16,7 @@ import tollgate.kernel.Program;
 final class Tracer {
   private final Flow flow;
   private final Suppliers suppliers;
-  private final Outlets.Finder outlets;
+  private final OutletFinder outlets;
   private final Site site;
   private final List<Variable> frame;
 
@@ -31,7 +31,7 @@ final class Tracer {
   private Tracer(
       Flow flow,
       Suppliers suppliers,
-      Outlets.Finder outlets,
+      OutletFinder outlets,
       @Nullable Site outer,
       List<Variable> captures) {
     this.flow = flow;
@@ -52,9 +52,7 @@ final class Tracer {
         .subList(end - program.header().publications().size(), end)
         .forEach(name -> name.isPublished = true);
     Suppliers suppliers = new Suppliers();
-    Outlets.Finder outlets = new Outlets.Finder(program.header());
-    int firstName = program.header().inputs() + program.header().purses().size();
-    header.subList(firstName, program.header().firstDrawSlot()).forEach(outlets::noteKnown);
+    OutletFinder outlets = new OutletFinder(program.header(), header);
     new Tracer(flow, suppliers, outlets, null, header).walk(program.body());
     flow.outlets = outlets.finish();
     suppliers.mark(flow);
@@ -80,7 +78,7 @@ final class Tracer {
             for (int i = 0; i < fresh.types().size(); i++) {
               Variable name = Variable.newName();
               name.lock = new Lock(name, site);
-              outlets.noteKnown(name);
+              outlets.noteNew(name);
               set(fresh.slot() + i, name);
             }
             yield walk(fresh.body());
@@ -371,6 +369,7 @@ final class Tracer {
       }
       operands.getLast().flowsInto(result);
     }
+    outlets.noteApply(result, apply.op(), operands);
     switch (apply.op()) {
       case CALLER -> {
         Site asking = site.called == null ? site : site.called;
@@ -387,15 +386,11 @@ final class Tracer {
         result.mayComeFrom(new Origin.Handed());
       }
       case STACK_JOIN -> flow.joinsStacks = true;
-      case ADD, SUBTRACT -> outlets.noteCounter(result);
-      case STDOUT, STDERR -> outlets.noteKnown(result);
-      case LOOKUP -> {
-        outlets.noteLookUp();
-        result.mayComeFrom(
-            operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
-                ? new Origin.LookedUp(uri)
-                : new Origin.Handed());
-      }
+      case LOOKUP ->
+          result.mayComeFrom(
+              operands.getFirst().definition instanceof Expr.Const(Data.Uri(String uri))
+                  ? new Origin.LookedUp(uri)
+                  : new Origin.Handed());
       case EQUAL, NOT_EQUAL -> {
         compare(operands.getFirst(), operands.getLast());
         compare(operands.getLast(), operands.getFirst());

@@ -11,7 +11,6 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
-import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
@@ -82,7 +81,7 @@ final class Activation {
     turning = party;
     frame = new Frame(party, late.caller(), late.slots().toArray());
     try {
-      eval(late.place().otherwise());
+      eval(late.timer().otherwise());
     } catch (Exit exit) {
       if (exit.result == null) {
         return new Model.Effect(true, steps, 0);
@@ -454,13 +453,10 @@ final class Activation {
     }
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
     LateElse late =
-        OwedElse.in(frame.party().call.instance().program().program()).stream()
-            .filter(it -> it.timer().equals(timer))
-            .map(it -> new LateElse(it, Arrays.asList(frame.slots().clone()), frame.caller()))
-            .findFirst()
-            .orElse(null);
-    if (late != null && late.place().onlyTells() && timer.fuel() == null) {
-      price += Math.max(0, late.place().stepsToTell() - method.cost().steps());
+        new LateElse(
+            frame.party().code(), timer, Arrays.asList(frame.slots().clone()), frame.caller());
+    if (timer.fuel() == null && late.isOwed() && late.onlyTells()) {
+      price += Math.max(0, late.steps() - method.cost().steps());
     }
     frame
         .party()
@@ -469,7 +465,7 @@ final class Activation {
     return Values.UNIT;
   }
 
-  private static boolean isAbort(Term term) {
+  static boolean isAbort(Term term) {
     return term instanceof Term.Abort
         || (term instanceof Term.Block it
             && it.terms().size() == 1

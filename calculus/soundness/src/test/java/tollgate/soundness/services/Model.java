@@ -254,11 +254,11 @@ final class Model {
   /** For a timer past the end. Returns false if it waits for its turn. */
   private boolean settle(Hash id, Timer timer) {
     LateElse late = timer.late();
-    boolean keepsTurn = late != null && !late.place().onlyTells();
+    boolean keepsTurn = late.isOwed() && !late.onlyTells();
     int position = services.get(id).timers.indexOf(timer);
     services.get(id).timers.remove(position);
     services.get(id).isEnding = true;
-    if (late != null && late.runs()) {
+    if (late.isOwed() && late.runs()) {
       Party party = services.get(id);
       begin(party.endMs);
       Effect effect = attempt(party, timer.payer(), it -> it.runElse(party, late));
