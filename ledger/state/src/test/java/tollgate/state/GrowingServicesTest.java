@@ -401,7 +401,7 @@ class GrowingServicesTest {
         ahead
             .ledger
             .recentChanges()
-            .merged(behind.checkpoint().height(), to.height())
+            .merged(behind.checkpoint().height(), to.height(), Integer.MAX_VALUE)
             .orElseThrow();
     assertThat(behind.leap(to, ClaimedChanges.decode(changes), Workers.NONE)).isTrue();
 

@@ -142,7 +142,8 @@ class LeapTest {
 
     int leaps = 0;
     for (Checkpoint to : way) {
-      Optional<byte[]> changes = recent.merged(behind.checkpoint().height(), to.height());
+      Optional<byte[]> changes =
+          recent.merged(behind.checkpoint().height(), to.height(), Integer.MAX_VALUE);
       if (changes.isPresent()) {
         assertThat(behind.leap(to, ClaimedChanges.decode(changes.get()), Workers.NONE)).isTrue();
         leaps += to.height() < recent.oldestInMemory() ? 1 : 0;
@@ -154,11 +155,32 @@ class LeapTest {
     long logged =
         way.stream().map(Checkpoint::height).filter(recent::isLogged).findFirst().orElseThrow();
     log.forgetBelow(log.end());
-    assertThat(recent.merged(1, logged)).isEmpty();
+    assertThat(recent.merged(1, logged, Integer.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
+  void whatLaterRunsOfTheLogReplaceIsLeftOut() {
+    open(Edition.NEWEST, 1 << 20);
+    Ledger behind = exchange.restored();
+    long from = behind.checkpoint().height();
+    for (int run = 0; run < 40; run++) {
+      exchange.cut(exchange.transfer(0, 1, 5), exchange.transfer(2, 3, 5));
+      exchange.ledger.save();
+    }
+    Checkpoint to = exchange.ledger.checkpoint();
+    RecentChanges recent = exchange.ledger.recentChanges();
+    int half = (int) recent.sizeBytes(from, to.height()).orElseThrow() / 2;
+    byte[] changes = recent.merged(from, to.height(), half).orElseThrow();
+
+    assertThat(recent.merged(from, to.height(), changes.length - 1)).isEmpty();
+    assertThat(behind.leap(to, ClaimedChanges.decode(changes), Workers.NONE)).isTrue();
+    assertIsCurrent(behind);
   }
 
   private byte[] changesAfter(long height) {
     Ledger ran = exchange.ledger;
-    return ran.recentChanges().merged(height, ran.checkpoint().height()).orElseThrow();
+    return ran.recentChanges()
+        .merged(height, ran.checkpoint().height(), Integer.MAX_VALUE)
+        .orElseThrow();
   }
 }

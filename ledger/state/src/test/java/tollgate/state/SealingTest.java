@@ -97,7 +97,7 @@ class SealingTest {
       }
       if (cacheBytes > 1 << 20 && to > 2) {
         long after = leaper.checkpoint().height();
-        byte[] changes = ledger.recentChanges().merged(after, to).orElseThrow();
+        byte[] changes = ledger.recentChanges().merged(after, to, Integer.MAX_VALUE).orElseThrow();
         assertThat(leaper.leap(ledger.checkpoint(), ClaimedChanges.decode(changes), workers))
             .isTrue();
       }

@@ -1,5 +1,6 @@
 package tollgate.validator;
 
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Anchor;
@@ -10,6 +11,7 @@ import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Leap;
 import tollgate.validator.leap.Leaper;
 import tollgate.validator.snapshot.Pin;
+import tollgate.validator.snapshot.Snapshot;
 
 /**
  * Takes an epoch's parts through its leaps. The ordering jumps only after the last of a row, or it
@@ -51,8 +53,19 @@ final class Leaping implements Leaper.Patient {
 
   @Override
   public boolean mayLeap() {
-    return epoch.recovery.mayLeap()
-        && !lasting.settings().retention().isArchive()
+    return epoch.recovery.mayLeap() && maySkipCuts();
+  }
+
+  @Override
+  public OptionalLong openingHeight() {
+    return epoch.recovery.openingToLeap().stream()
+        .filter(_ -> maySkipCuts())
+        .mapToLong(Snapshot::height)
+        .findAny();
+  }
+
+  private boolean maySkipCuts() {
+    return !lasting.settings().retention().isArchive()
         && !lasting.certifier().isStopped()
         && !executor.hasEnded();
   }
@@ -71,7 +84,12 @@ final class Leaping implements Leaper.Patient {
   public int changesBytesMax() {
     long cacheBytes = lasting.settings().state().cacheBytes();
     long stateBytes =
-        executor.ledger().flatMap(Ledger::storageUse).map(StorageUse::usedBytes).orElse(0L);
+        executor
+            .ledger()
+            .flatMap(Ledger::storageUse)
+            .map(StorageUse::usedBytes)
+            .or(() -> epoch.recovery.openingToLeap().map(Snapshot::loggedBytes))
+            .orElse(0L);
     return stateBytes < cacheBytes / 2
         ? Integer.MAX_VALUE
         : Math.clamp(cacheBytes / CACHE_BYTES_PER_CHANGED_BYTE, 1 << 20, Integer.MAX_VALUE);

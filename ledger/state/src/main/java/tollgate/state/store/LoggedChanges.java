@@ -8,8 +8,8 @@ import tollgate.codec.Encoder;
 
 /**
  * Where the log has the {@link Run}s of the last heights. They reach further back than memory does,
- * and are merged already, but lead only to a height with which one ends. It keeps no part of the
- * log from being freed. Any thread may use it.
+ * but lead only to a height with which one ends. It keeps no part of the log from being freed. Any
+ * thread may use it.
  */
 final class LoggedChanges {
   /**
@@ -61,26 +61,34 @@ final class LoggedChanges {
         : List.of();
   }
 
-  /** As {@link Strips}, unless the log no longer has them. */
-  Optional<byte[]> read(List<Logged> some) {
-    Encoder out = new Encoder((int) some.stream().mapToLong(Logged::bytes).sum());
+  /** Merged as {@link Strips}, unless those are too large, or the log no longer has them. */
+  Optional<byte[]> merged(List<Logged> some, int bytesMax) {
+    Encoder out = new Encoder();
     Encoder strip = new Encoder();
     try {
-      for (Logged logged : some) {
-        Run run = Run.load(log, new Runs.Listed(logged.place, 0, logged.height));
-        for (Section section : Section.ALL) {
+      List<Run> all = some.stream().map(this::load).toList();
+      for (Section section : Section.ALL) {
+        for (Position within : new Replay(log, all).subtreesOf(section)) {
           strip.reset();
-          run.forEach(
-              log,
-              Position.ROOT.below(section.ordinal()),
-              (bytes, at) -> strip.raw(bytes, at, Strips.sizeAt(bytes, at)));
-          out.raw(Strips.header(section, strip.size()));
-          strip.writeTo((bytes, length) -> out.raw(bytes, 0, length));
+          for (Run run : all) {
+            run.forEach(log, within, (bytes, at) -> strip.raw(bytes, at, Strips.sizeAt(bytes, at)));
+          }
+          if (strip.size() > RecentChanges.MERGED_BYTES_MAX) {
+            return Optional.empty();
+          }
+          strip.writeTo((bytes, length) -> out.raw(Strips.merged(section, bytes, length)));
+          if (out.size() > bytesMax) {
+            return Optional.empty();
+          }
         }
       }
       return Optional.of(out.toArray());
     } catch (DamagedStateException freed) {
       return Optional.empty();
     }
+  }
+
+  private Run load(Logged logged) {
+    return Run.load(log, new Runs.Listed(logged.place, 0, logged.height));
   }
 }

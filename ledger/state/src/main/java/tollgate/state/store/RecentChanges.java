@@ -16,13 +16,13 @@ public final class RecentChanges {
   /** About 200 seconds of a busy network. */
   public static final int HEIGHTS_MAX = 4096;
 
-  /** The most that is merged at once. */
+  /** The most that a merge gives, and that it takes from memory. */
   public static final int MERGED_BYTES_MAX = 32 << 20;
 
-  private static final int SLAB_BYTES = 64 << 10;
+  /** Most changes are replaced within seconds, so a merge reads so many times what it may give. */
+  public static final int READ_PER_MERGED_BYTE = 3;
 
-  /** What a byte in the log counts as. The log has about a third of what was changed. */
-  private static final int RAW_PER_LOGGED_BYTE = 2;
+  private static final int SLAB_BYTES = 64 << 10;
 
   private final LoggedChanges logged;
   private final int slabsMax;
@@ -43,13 +43,11 @@ public final class RecentChanges {
   }
 
   /**
-   * About the size, unmerged, of the changes after one height and up to another, if it has them.
+   * The size, unmerged, of the changes after one height and up to another, if it can merge them.
    */
   public OptionalLong sizeBytes(long afterHeight, long toHeight) {
     List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
-    return runs.isEmpty()
-        ? sizeInRing(afterHeight, toHeight)
-        : OptionalLong.of(RAW_PER_LOGGED_BYTE * sizeOf(runs));
+    return runs.isEmpty() ? sizeInRing(afterHeight, toHeight) : OptionalLong.of(sizeOf(runs));
   }
 
   /** Whether changes that lead to a height outlast those in memory. */
@@ -69,7 +67,7 @@ public final class RecentChanges {
   private synchronized OptionalLong sizeInRing(long afterHeight, long toHeight) {
     Long from = endByHeight.get(afterHeight);
     Long to = endByHeight.get(toHeight);
-    return from == null || to == null || afterHeight > toHeight
+    return from == null || to == null || afterHeight > toHeight || to - from > MERGED_BYTES_MAX
         ? OptionalLong.empty()
         : OptionalLong.of(to - from);
   }
@@ -78,10 +76,11 @@ public final class RecentChanges {
    * Those changes, with few that a later one replaces, unless they are too large. It may read the
    * disk. It never gives other bytes for the same heights, since the log outlasts the ring.
    */
-  public Optional<byte[]> merged(long afterHeight, long toHeight) {
+  public Optional<byte[]> merged(long afterHeight, long toHeight, int bytesMax) {
     List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
+    long readBytesMax = (long) READ_PER_MERGED_BYTE * bytesMax;
     if (!runs.isEmpty()) {
-      return sizeOf(runs) > MERGED_BYTES_MAX ? Optional.empty() : logged.read(runs);
+      return sizeOf(runs) > readBytesMax ? Optional.empty() : logged.merged(runs, bytesMax);
     }
     long from;
     long size;
@@ -89,7 +88,7 @@ public final class RecentChanges {
       from = endByHeight.getOrDefault(afterHeight, 0L);
       size = sizeInRing(afterHeight, toHeight).orElse(Long.MAX_VALUE);
     }
-    if (size > MERGED_BYTES_MAX - 2 * Strips.HEADER_BYTES) {
+    if (size > readBytesMax) {
       return Optional.empty();
     }
     byte[] strips = new byte[(int) size];
@@ -98,7 +97,7 @@ public final class RecentChanges {
         return Optional.empty();
       }
     }
-    return Optional.of(Strips.merged(strips));
+    return Optional.of(Strips.merged(strips)).filter(it -> it.length <= bytesMax);
   }
 
   /** One at a time, so that the writer never waits long. Returns 0 if it has been used again. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 
@@ -24,20 +25,22 @@ record Replay(NodeLog log, List<Run> runs) {
 
   void all(Tree tree, Cache cache) {
     for (Section section : Section.ALL) {
-      int frames = runs.stream().mapToInt(run -> run.frameCount(section)).sum();
-      all(Position.ROOT.below(section.ordinal()), frames, tree, cache);
+      for (Position within : subtreesOf(section)) {
+        makeInParts(changesIn(within), section, within.depth(), tree, cache);
+      }
     }
   }
 
-  private void all(Position within, int frames, Tree tree, Cache cache) {
+  /** All of one depth, in order, so that each one's changes are few enough to be read together. */
+  List<Position> subtreesOf(Section section) {
+    List<Position> all = List.of(Position.ROOT.below(section.ordinal()));
     // Each run has a frame that the next subtree must read again.
-    if (frames <= FRAMES_AT_ONCE + FAN_OUT * runs.size()) {
-      makeInParts(changesIn(within), within.section(), within.depth(), tree, cache);
-      return;
+    for (int frames = runs.stream().mapToInt(run -> run.frameCount(section)).sum();
+        frames > FRAMES_AT_ONCE + FAN_OUT * runs.size();
+        frames /= FAN_OUT) {
+      all = all.stream().flatMap(it -> IntStream.range(0, FAN_OUT).mapToObj(it::below)).toList();
     }
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      all(within.below(digit), frames / FAN_OUT, tree, cache);
-    }
+    return all;
   }
 
   /** The changes' keys agree in their digits above {@code depth}. */

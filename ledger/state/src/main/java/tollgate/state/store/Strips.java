@@ -54,6 +54,15 @@ final class Strips {
     return all.merge();
   }
 
+  /** The same for the start of an array, which holds one section's changes and no header. */
+  static byte[] merged(Section section, byte[] changes, int length) {
+    Strips all = new Strips(changes);
+    for (int at = 0; at < length; at += sizeAt(changes, at)) {
+      all.add(section, at);
+    }
+    return all.merge();
+  }
+
   static void require(boolean isWellFormed) {
     if (!isWellFormed) {
       throw new MalformedException("the changes are malformed");

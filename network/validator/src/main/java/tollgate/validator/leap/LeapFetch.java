@@ -19,6 +19,11 @@ final class LeapFetch {
   /** The longest silence. Our own loop may be slow to read an answer. */
   static final long ANSWER_MICROS = 2_000_000;
 
+  /** A route comes only once its changes are merged, which takes a busy server seconds. */
+  private static final long MERGE_MICROS_PER_HEIGHT = 10_000;
+
+  private static final long MERGED_HEIGHTS_MAX = 150;
+
   /** Half of what a link holds, so that the server's votes find room there. */
   private static final int SLICES_ASKED_MAX = 8;
 
@@ -45,14 +50,22 @@ final class LeapFetch {
 
   /** Each slice that comes earns the server {@code microsPerSlice}. What it claims earns none. */
   LeapFetch(
-      Peers peers, int server, Message.RouteRequest request, long microsPerSlice, long nowMicros) {
+      Peers peers,
+      int server,
+      Message.RouteRequest request,
+      long gapHeights,
+      long microsPerSlice,
+      long nowMicros) {
     this.bytesMax = request.bytesWanted();
     this.microsPerSlice = microsPerSlice;
     this.askedMicros = nowMicros;
     this.peers = peers;
     this.server = server;
     this.afterHeight = request.afterHeight();
-    this.deadlineMicros = nowMicros + ANSWER_MICROS;
+    this.deadlineMicros =
+        nowMicros
+            + ANSWER_MICROS
+            + MERGE_MICROS_PER_HEIGHT * Math.clamp(gapHeights, 0, MERGED_HEIGHTS_MAX);
     peers.send(server, request);
   }
 

@@ -1,5 +1,8 @@
 package tollgate.validator.leap;
 
+import static tollgate.state.store.RecentChanges.MERGED_BYTES_MAX;
+import static tollgate.state.store.RecentChanges.READ_PER_MERGED_BYTE;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,8 +45,9 @@ public final class LeapServer {
   /** {@code changes} gives those of the ledger that is open. */
   public LeapServer(Loop loop, Supplier<Optional<RecentChanges>> changes) {
     this.changes = changes;
-    this.toPeers = new ServedChanges(loop);
-    this.toGuests = new ServedChanges(loop);
+    this.toPeers = new ServedChanges(loop, MERGED_BYTES_MAX);
+    // These merges hold up the bulk worker.
+    this.toGuests = new ServedChanges(loop, MERGED_BYTES_MAX / READ_PER_MERGED_BYTE);
   }
 
   public void tick() {
@@ -80,24 +84,39 @@ public final class LeapServer {
   /** What makes the reply, on a worker. */
   public Supplier<Optional<Message>> replyTo(Message.RouteRequest request, boolean isGuest) {
     long after = request.afterHeight();
+    ServedChanges served = isGuest ? toGuests : toPeers;
+    int bytesWanted = Math.min(request.bytesWanted(), served.mergedBytesMax);
+    // Only a merge shows whether the longer way is small enough.
+    List<Supplier<Optional<Route>>> tries =
+        List.of(
+            routeFrom(after, (long) READ_PER_MERGED_BYTE * bytesWanted, served, bytesWanted),
+            routeFrom(after, bytesWanted, served, served.mergedBytesMax));
+    return () ->
+        Optional.of(
+            new Message.RouteReply(
+                after,
+                tries.stream()
+                    .flatMap(it -> it.get().stream())
+                    .findFirst()
+                    .map(route -> Bytes.wrap(route.toBytes()))
+                    .orElse(Bytes.EMPTY)));
+  }
+
+  private Supplier<Optional<Route>> routeFrom(
+      long after, long readBytesMax, ServedChanges served, int bytesMax) {
     RecentChanges recent = changes.get().orElse(null);
-    Landing landing = recent == null ? null : landingFor(request, recent);
+    Landing landing = recent == null ? null : landingFor(after, readBytesMax, recent);
     if (recent == null || landing == null) {
-      return () -> Optional.of(new Message.RouteReply(after, Bytes.EMPTY));
+      return Optional::empty;
     }
-    long to = landing.anchor.height();
     long certified = landing.votes.ballot().number();
     var way =
         new CertifiedCheckpoint(
             List.copyOf(checkpoints.subMap(after, true, certified, true).values()), landing.votes);
     return () ->
-        Optional.of(
-            new Message.RouteReply(
-                after,
-                (isGuest ? toGuests : toPeers)
-                    .between(after, to, recent)
-                    .map(all -> Bytes.wrap(new Route(landing.anchor, way, all.length).toBytes()))
-                    .orElse(Bytes.EMPTY)));
+        served
+            .between(after, landing.anchor.height(), recent, bytesMax)
+            .map(all -> new Route(landing.anchor, way, all.length));
   }
 
   /** Answers a peer, at once if the changes are still kept from its route. */
@@ -119,7 +138,10 @@ public final class LeapServer {
     return () ->
         Optional.of(
             sliceOf(
-                recent.flatMap(it -> served.between(request.afterHeight(), request.toHeight(), it)),
+                recent.flatMap(
+                    it ->
+                        served.between(
+                            request.afterHeight(), request.toHeight(), it, served.mergedBytesMax)),
                 request));
   }
 
@@ -134,20 +156,15 @@ public final class LeapServer {
     return new Message.ChangesSlice(request, Bytes.wrap(Arrays.copyOfRange(all, from, to)));
   }
 
-  /** The newest within the wanted size, or else the first. */
-  private @Nullable Landing landingFor(Message.RouteRequest request, RecentChanges recent) {
-    long after = request.afterHeight();
-    long bytesWanted = Math.min(request.bytesWanted(), RecentChanges.MERGED_BYTES_MAX - 64);
+  /** The newest within that size, or else the first. */
+  private @Nullable Landing landingFor(long after, long readBytesMax, RecentChanges recent) {
     if (!checkpoints.containsKey(after)) {
       return null;
     }
     Landing best = null;
     for (Landing next : landings.tailMap(after, false).values()) {
       OptionalLong bytes = recent.sizeBytes(after, next.anchor.height());
-      if (best != null && bytes.orElse(0) > bytesWanted) {
-        break;
-      }
-      best = bytes.isPresent() ? next : best;
+      best = bytes.isPresent() && (best == null || bytes.getAsLong() <= readBytesMax) ? next : best;
     }
     return best;
   }

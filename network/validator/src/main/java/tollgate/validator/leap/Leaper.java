@@ -6,6 +6,8 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
@@ -17,7 +19,12 @@ import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
-/** Decides when to leap, within one epoch. On a long way it fetches ahead of what it makes. */
+/**
+ * Decides when to leap, within one epoch. On a long way it fetches ahead of what it makes.
+ *
+ * <p>While a ledger is being opened, nothing is known of the network. So it <i>scouts</i>: it asks
+ * for a leap all the same, and fetches that only if it passes over much.
+ */
 public final class Leaper {
   private static final System.Logger LOG = System.getLogger(Leaper.class.getName());
 
@@ -33,12 +40,18 @@ public final class Leaper {
   /** A server is quick if it brings changes so many times faster than the network made them. */
   private static final int QUICK_TIMES = 2;
 
+  /** A process that has just started runs about so many in the time that a leap takes. */
+  private static final long SCOUTED_RECEIPTS_MIN = 1_000;
+
   private static final long LOG_GAP_MICROS = 10_000_000;
 
   /** The validator, as its leaps see it. */
   public interface Patient {
     /** Whether it has a ledger that may skip cuts, and is fetching no other. */
     boolean mayLeap();
+
+    /** The height of a ledger that is being opened, if it will then be one that may leap. */
+    OptionalLong openingHeight();
 
     /** Whether it would fetch a snapshot, if it could not leap. */
     boolean isFarBehind();
@@ -65,6 +78,11 @@ public final class Leaper {
   private final Servers servers;
   private final Deque<LeapFetch> fetches = new ArrayDeque<>();
   private @Nullable LeapFetch making;
+
+  /** The fetch that was asked for unwanted, until its route comes. */
+  private @Nullable LeapFetch scout;
+
+  private boolean hasScouted;
   private long nextLogMicros = Long.MIN_VALUE;
   private long gainedMicros;
   private long movedMicros;
@@ -96,17 +114,20 @@ public final class Leaper {
         giveUp(fetch);
       }
     }
-    if (!fetches.isEmpty() && !patient.mayLeap()) {
+    hasScouted &= isOpening();
+    if (!fetches.isEmpty() && !patient.mayLeap() && !isOpening()) {
       giveUp(fetches.getFirst());
     }
-    if (!progress.isTrailing()) {
+    if (!progress.isTrailing() && !isOpening()) {
       servers.onKeepingUp();
     }
     if (!isWanted(patient.executedHeight())) {
-      servers.forgetFailures();
       gainedMicros = loop.nowMicros();
       movedMicros = gainedMicros;
       gapToBeat = Long.MAX_VALUE;
+      if (!isOpening()) {
+        servers.forgetFailures();
+      }
     }
     advance();
   }
@@ -116,12 +137,28 @@ public final class Leaper {
     if (fetch != null) {
       try {
         fetch.onRoute(reply, loop.nowMicros());
+        if (fetch.equals(scout) && fetch.hasRoute()) {
+          onScouted(fetch);
+        }
       } catch (MalformedException lie) {
         onLie(peer, lie.getMessage());
         giveUp(fetch);
       }
       advance();
     }
+  }
+
+  private void onScouted(LeapFetch fetch) {
+    scout = null;
+    hasScouted = true;
+    long height = patient.openingHeight().orElseGet(patient::executedHeight);
+    if (fetch.route().receiptsAbove(height) < SCOUTED_RECEIPTS_MIN) {
+      fetches.remove(fetch);
+    }
+  }
+
+  private boolean isOpening() {
+    return patient.openingHeight().isPresent();
   }
 
   public void onSlice(int peer, Message.ChangesSlice slice) {
@@ -148,6 +185,7 @@ public final class Leaper {
   private void advance() {
     fetches.stream().filter(LeapFetch::isLost).findFirst().ifPresent(this::giveUp);
     if (making == null
+        && !isOpening()
         && !fetches.isEmpty()
         && fetches.getFirst().state() == LeapFetch.State.WHOLE) {
       making = fetches.removeFirst();
@@ -161,10 +199,11 @@ public final class Leaper {
       patient.goOn();
     }
     patient.setResting(
-        patient.mayLeap()
+        (patient.mayLeap() || isOpening())
             && !servers.haveFailed()
             && !isHeldUp
-            && (isBusy() || progress.shouldRest(patient.executedHeight())));
+            && ((isBusy() && !fetches.contains(scout))
+                || progress.shouldRest(patient.executedHeight())));
   }
 
   private void askIfWanted() {
@@ -175,14 +214,28 @@ public final class Leaper {
     }
     long height = last == null ? patient.executedHeight() : last.route().toHeight();
     if (isWanted(height)) {
-      servers.next(peer -> fetchFrom(peer) != null).ifPresent(server -> ask(server, height));
+      nextServer()
+          .ifPresent(
+              server -> {
+                progress.onAsked();
+                ask(server, height, progress.networkHeight() - height);
+              });
+    } else if (isOpening() && !hasScouted && last == null) {
+      long opening = patient.openingHeight().orElseThrow();
+      nextServer().ifPresent(server -> scout = ask(server, opening, Long.MAX_VALUE));
     }
   }
 
-  private void ask(int server, long afterHeight) {
-    progress.onAsked();
+  private Optional<Integer> nextServer() {
+    return servers.next(peer -> fetchFrom(peer) != null);
+  }
+
+  private LeapFetch ask(int server, long afterHeight, long gapHeights) {
     var request = new Message.RouteRequest(afterHeight, patient.changesBytesMax());
-    fetches.add(new LeapFetch(peers, server, request, servers.microsPerSlice(), loop.nowMicros()));
+    fetches.add(
+        new LeapFetch(
+            peers, server, request, gapHeights, servers.microsPerSlice(), loop.nowMicros()));
+    return fetches.getLast();
   }
 
   /** Those after it go too, since nothing leads to where they begin. */

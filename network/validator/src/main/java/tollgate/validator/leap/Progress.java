@@ -19,7 +19,7 @@ public final class Progress {
   /** One that trails serves again once it is so close. */
   private static final long CLOSE_MICROS = 600_000;
 
-  /** It must stay there for this long if it keeps leaping, since a leap brings anyone close. */
+  /** If it keeps leaping, it must first go this long without, since a leap brings anyone close. */
   private static final long TRIAL_MICROS = 2_000_000;
 
   /** Cold code gets quick only by running, so for this long it tries again after every leap. */
@@ -38,7 +38,7 @@ public final class Progress {
   /** The greatest certified height that we knew of, from each time on. */
   private final NavigableMap<Long, Long> heightByMicros = new TreeMap<>();
 
-  private long farMicros;
+  private long leaptMicros;
   private long trailingSinceMicros;
   private long restUntilMicros;
   private boolean isTrailing;
@@ -62,8 +62,9 @@ public final class Progress {
     if (needed != null) {
       heightByMicros.headMap(needed).clear();
     }
-    farMicros = executedHeight < heightKnownFor(CLOSE_MICROS) ? now : farMicros;
-    isTrailing &= now - farMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
+    isTrailing &=
+        executedHeight < heightKnownFor(CLOSE_MICROS)
+            || now - leaptMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
   }
 
   /** Whether it is level with the quorum, so that work which can wait holds no one up. */
@@ -95,11 +96,11 @@ public final class Progress {
   }
 
   void onAsked() {
-    farMicros = loop.nowMicros();
+    leaptMicros = loop.nowMicros();
     if (!isTrailing) {
       isTrailing = true;
       isOnTrial = true;
-      trailingSinceMicros = farMicros;
+      trailingSinceMicros = leaptMicros;
     }
   }
 

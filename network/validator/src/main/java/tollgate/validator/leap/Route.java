@@ -37,6 +37,12 @@ record Route(Anchor anchor, CertifiedCheckpoint way, int changesBytes) {
     return 1000 * (passed().getLast().timeMs() - way.checkpoint().timeMs());
   }
 
+  /** How many receipts it passes over, for one who has come so far by itself. */
+  long receiptsAbove(long height) {
+    List<Checkpoint> left = passed().stream().filter(it -> it.height() >= height).toList();
+    return left.isEmpty() ? 0 : left.getLast().receiptCount() - left.getFirst().receiptCount();
+  }
+
   CertifiedCheckpoint landing() {
     List<Checkpoint> chain = way.chain();
     return new CertifiedCheckpoint(chain.subList(passed().size() - 1, chain.size()), way.votes());

@@ -16,22 +16,27 @@ final class ServedChanges {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Kept(byte[] bytes, long usedMicros) {}
 
+  /** The most that it merges for one request. */
+  final int mergedBytesMax;
+
   private final Loop loop;
 
   /** In the order of their last use. */
   private final SequencedMap<Heights, Kept> kept = new LinkedHashMap<>();
 
-  ServedChanges(Loop loop) {
+  ServedChanges(Loop loop, int mergedBytesMax) {
     this.loop = loop;
+    this.mergedBytesMax = mergedBytesMax;
   }
 
-  Optional<byte[]> between(long afterHeight, long toHeight, RecentChanges recent) {
+  Optional<byte[]> between(long afterHeight, long toHeight, RecentChanges recent, int bytesMax) {
     return kept(afterHeight, toHeight)
         .or(
             () ->
                 recent
-                    .merged(afterHeight, toHeight)
-                    .map(bytes -> keep(new Heights(afterHeight, toHeight), bytes)));
+                    .merged(afterHeight, toHeight, bytesMax)
+                    .map(bytes -> keep(new Heights(afterHeight, toHeight), bytes)))
+        .filter(bytes -> bytes.length <= bytesMax);
   }
 
   synchronized Optional<byte[]> kept(long afterHeight, long toHeight) {

@@ -70,6 +70,7 @@ public final class Recovery {
   private final BreakEven breakEven = new BreakEven();
   private State state = State.LOADING;
   private @Nullable Transfer transfer;
+  private @Nullable Snapshot opening;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
   private long fetchedMicros;
@@ -307,6 +308,11 @@ public final class Recovery {
     return state == State.RUNNING && !prefersReplay && !hasEpochEnded;
   }
 
+  /** The snapshot that is being opened, if its ledger will then {@link #mayLeap}. */
+  public Optional<Snapshot> openingToLeap() {
+    return Optional.ofNullable(opening).filter(_ -> !prefersReplay && !hasEpochEnded);
+  }
+
   public boolean isFarBehind() {
     return isHistoryGone()
         || (!prefersReplay
@@ -438,6 +444,7 @@ public final class Recovery {
   }
 
   private void open(Snapshot snapshot, Runnable onOpened) {
+    opening = snapshot;
     load(
         () -> snapshots.saved().ledgerOf(snapshot),
         () -> {
@@ -475,6 +482,9 @@ public final class Recovery {
                 return () -> onDamage(found);
               }
             },
-            Runnable::run);
+            then -> {
+              opening = null;
+              then.run();
+            });
   }
 }

@@ -17,7 +17,8 @@ import tollgate.validator.files.FramedFile;
  *
  * @param isOffered whether peers may fetch it. If not, it only shortens our own restart
  */
-record Snapshot(Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, boolean isOffered) {
+public record Snapshot(
+    Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, boolean isOffered) {
   private static final FileNames OFFERED = new FileNames("snapshot", 2);
   private static final FileNames OWN = new FileNames("restart", 1);
 
@@ -39,7 +40,12 @@ record Snapshot(Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, bo
     }
   }
 
-  long height() {
+  /** The length of log that it needs, which is more than its state takes. */
+  public long loggedBytes() {
+    return root.endOffset() - root.keepFromOffset();
+  }
+
+  public long height() {
     return certified.checkpoint().height();
   }
 

@@ -313,9 +313,8 @@ public final class Snapshots {
       return false;
     }
     Snapshot read = saved.at(height).orElseThrow();
-    long bytes = read.root().endOffset() - read.root().keepFromOffset();
     return saved.newest().orElseThrow().timeMs() - read.timeMs()
-        < Math.max(PINNED_MS_MIN, bytes / FETCHED_BYTES_PER_MS);
+        < Math.max(PINNED_MS_MIN, read.loggedBytes() / FETCHED_BYTES_PER_MS);
   }
 
   /** The greatest height at or above which a quorum, ourselves included, has a snapshot. */

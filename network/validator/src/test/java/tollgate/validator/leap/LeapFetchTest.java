@@ -64,7 +64,7 @@ class LeapFetchTest {
     Host host = new Host(loop, links.networkOf(0), new MemoryDisk(), world.random());
     var request = new Message.RouteRequest(1, bytesWanted);
     var fetch =
-        new LeapFetch(new Peers(host, RouteTest.COMMITTEE, 0), 1, request, MICROS_PER_SLICE, 0);
+        new LeapFetch(new Peers(host, RouteTest.COMMITTEE, 0), 1, request, 0, MICROS_PER_SLICE, 0);
     RouteTest routes = new RouteTest();
     routes.extend(8, 8);
     Route any = routes.route(2, 3);

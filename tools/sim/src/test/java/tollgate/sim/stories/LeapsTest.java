@@ -106,6 +106,22 @@ final class LeapsTest {
   }
 
   @Test
+  void aLongWayIsFetchedWhileTheLedgerOpensAndNoneOfItIsRun() {
+    stayAway(70);
+    rig.member(3).loop().setJobMicros(by -> by == Worker.EXECUTE ? 2 * SECOND : 1_000);
+    long height = rig.at(0).status().height();
+    while (rig.at(3).executedHeight() == 0) {
+      rig.payFor(1);
+    }
+    rig.member(3).loop().setJobMicros(_ -> 1_000);
+    rig.await("it moves", () -> rig.count(3, Count.LEAPS) + rig.count(3, Count.CUTS) > 0);
+
+    assertThat(rig.count(3, Count.CUTS)).isZero();
+    assertThat(rig.at(3).executedHeight()).isGreaterThan(height - NEAR_HEIGHTS);
+    assertIsBack();
+  }
+
+  @Test
   void noRequestAtAnEdgeHaltsAServer() {
     rig.payFor(12);
     long height = rig.at(0).status().height();
