@@ -27,6 +27,11 @@ final class BackgroundPriority {
    */
   static final int NICENESS = 5;
 
+  /** The same for the optimising compiler's three threads together. */
+  static final int COMPILERS_NICENESS = 10;
+
+  static final String COMPILER = "C2 Compiler";
+  private static final String MARKER = "G1 Conc";
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
@@ -35,31 +40,32 @@ final class BackgroundPriority {
 
   /** A validator's options start all of its compiler threads with the JVM. */
   static void lower() {
-    lower(BackgroundPriority::threads);
+    lower(() -> threads(COMPILER), COMPILERS_NICENESS);
+    lower(() -> threads(MARKER), NICENESS);
   }
 
   /** For a thread that only gives the compiler work, and must not outrun it. */
   static void lowerOwn() {
-    lower(() -> List.of(CALLING_THREAD));
+    lower(() -> List.of(CALLING_THREAD), NICENESS);
   }
 
-  private static void lower(Callable<List<Integer>> threads) {
+  private static void lower(Callable<List<Integer>> threads, int niceness) {
     try {
       for (int thread : threads.call()) {
         // The only refusal is to raise it, for a process that was started even lower.
-        int _ = (int) setpriority().invokeExact(PRIO_PROCESS, thread, NICENESS);
+        int _ = (int) setpriority().invokeExact(PRIO_PROCESS, thread, niceness);
       }
     } catch (Throwable e) {
       LOG.log(Level.WARNING, "the compiler keeps its priority, so warming up is slower: " + e);
     }
   }
 
-  /** Linux's ids of the threads that optimise or mark. */
-  static List<Integer> threads() throws IOException {
+  /** Linux's ids of the threads whose names begin so. */
+  static List<Integer> threads(String name) throws IOException {
     List<Integer> ids = new ArrayList<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       for (Path thread : threads.toList()) {
-        if (isBackground(thread)) {
+        if (isNamed(thread, name)) {
           ids.add(Integer.parseInt(thread.getFileName().toString()));
         }
       }
@@ -67,10 +73,9 @@ final class BackgroundPriority {
     return ids;
   }
 
-  private static boolean isBackground(Path thread) throws IOException {
+  private static boolean isNamed(Path thread, String name) throws IOException {
     try {
-      String name = Files.readString(thread.resolve("comm"));
-      return name.startsWith("C2 Compiler") || name.startsWith("G1 Conc");
+      return Files.readString(thread.resolve("comm")).startsWith(name);
     } catch (NoSuchFileException ended) {
       return false;
     }

@@ -13,12 +13,12 @@ class BackgroundPriorityTest {
   @Test
   void theCompilerGivesWayAndOtherThreadsDoNot() throws IOException {
     // Further compiler threads come and go in a test's JVM. The first stays.
-    Path compiler = Path.of("/proc/self/task/" + BackgroundPriority.threads().getFirst());
+    Path compiler = Path.of("/proc/self/task/" + BackgroundPriority.threads(BackgroundPriority.COMPILER).getFirst());
     int own = nicenessOf(Path.of("/proc/thread-self"));
 
     BackgroundPriority.lower();
 
-    assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(BackgroundPriority.NICENESS);
+    assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(BackgroundPriority.COMPILERS_NICENESS);
     assertThat(nicenessOf(Path.of("/proc/thread-self"))).isEqualTo(own);
   }
 
