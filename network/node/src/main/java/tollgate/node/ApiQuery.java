@@ -73,6 +73,14 @@ final class ApiQuery {
     return bodyOf(fetch(Call.post(path, request), bytesMax));
   }
 
+  /** The same, or none if the validator could not read the request. */
+  Optional<byte[]> offer(String path, byte[] request, int bytesMax) throws IOException {
+    Response response = fetch(Call.post(path, request), bytesMax);
+    return response.status() == ErrorCode.BAD_REQUEST.httpStatus()
+        ? Optional.empty()
+        : Optional.of(bodyOf(response));
+  }
+
   /** The binary answer, or none if the validator says that it lacks it. */
   Optional<byte[]> get(String path, int bytesMax) throws IOException {
     Response response = fetch(Call.get(path), bytesMax);

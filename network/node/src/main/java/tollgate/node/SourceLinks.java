@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
@@ -172,9 +173,18 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, 
       post(
           sources.get(peer),
           FRAME_TIME_MAX,
-          api -> api.post(FEED, frame, FRAME_BYTES_MAX),
+          api -> answerTo(frame, api),
           reply -> reply.filter(it -> it.length > 0).ifPresent(it -> receiver.onFrame(peer, it)));
     }
+  }
+
+  /** Release 0.7.0 cannot read a request for a leap, and is still a good source of all else. */
+  private static byte[] answerTo(byte[] frame, ApiQuery api) throws IOException {
+    return frame[0] == Message.RouteRequest.KIND
+            && Decoder.whole(frame, Message::decode) instanceof Message.RouteRequest(long after, _)
+        ? api.offer(FEED, frame, FRAME_BYTES_MAX)
+            .orElseGet(new Message.RouteReply(after, Bytes.EMPTY)::toFrame)
+        : api.post(FEED, frame, FRAME_BYTES_MAX);
   }
 
   /** An older release refuses it and is still a good source, so no failure counts against one. */

@@ -13,7 +13,10 @@ class BackgroundPriorityTest {
   @Test
   void theCompilerGivesWayAndOtherThreadsDoNot() throws IOException {
     // Further compiler threads come and go in a test's JVM. The first stays.
-    Path compiler = Path.of("/proc/self/task/" + BackgroundPriority.threads(BackgroundPriority.COMPILER).getFirst());
+    Path compiler =
+        Path.of(
+            "/proc/self/task/"
+                + BackgroundPriority.threads(BackgroundPriority.COMPILER).getFirst());
     int own = nicenessOf(Path.of("/proc/thread-self"));
 
     BackgroundPriority.lower();
