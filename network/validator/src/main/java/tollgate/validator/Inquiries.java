@@ -74,6 +74,17 @@ final class Inquiries {
     ask(phase.get(), lookups -> trailOf(id, isPending, lookups), Inquiries::judge, answer);
   }
 
+  /**
+   * The first receipt that it has of each id. It leaves one out only if it is sure to have none.
+   */
+  void firstReceipts(List<Hash> ids, Consumer<Answer<List<Receipt>>> answer) {
+    ask(
+        phaseForHeights(),
+        lookups -> ids.stream().flatMap(id -> lookups.firstReceiptOf(id).stream()).toList(),
+        (found, doubts) -> given(found, doubts.any().filter(_ -> found.size() < ids.size())),
+        answer);
+  }
+
   void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {
     ask(
         phaseForHeights(),

@@ -66,6 +66,7 @@ public final class IntentSearch {
   private record Scan(List<Deployment> found, long timeMs, int bytes) {}
 
   private final History history;
+  private final Inquiries inquiries;
   private final Supplier<? extends Feeder.Origin> origin;
   private final Consumer<Answer<Findings>> answer;
   private final Map<Hash, Finding> findings = new LinkedHashMap<>();
@@ -79,9 +80,11 @@ public final class IntentSearch {
 
   IntentSearch(
       History history,
+      Inquiries inquiries,
       Supplier<? extends Feeder.Origin> origin,
       Consumer<Answer<Findings>> answer) {
     this.history = history;
+    this.inquiries = inquiries;
     this.origin = origin;
     this.answer = answer;
   }
@@ -97,8 +100,8 @@ public final class IntentSearch {
       return;
     }
     List<Hash> some = ids.subList(0, Math.min(ids.size(), IDS_IN_AN_ERRAND));
-    history.askInTurn(
-        lookups -> some.stream().flatMap(id -> lookups.firstReceiptOf(id).stream()).toList(),
+    inquiries.firstReceipts(
+        some,
         then(
             (List<Receipt> receipts) -> {
               receipts.forEach(this::seek);

@@ -97,6 +97,7 @@ public final class Validator implements Network.Receiver {
   private final Freshness freshness;
   private final Progress progress;
   private final Publisher publisher;
+  private final Inquiries inquiries;
   private final Receipts receipts;
   private final ShortReceipts shortReceipts;
   private final StateReads reads;
@@ -167,7 +168,7 @@ public final class Validator implements Network.Receiver {
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
     readiness = new Readiness(loop, this::epoch, executor, keeper, freshness, progress);
-    var inquiries =
+    inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::isRetired);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
     var served = new ServedCertificates(host);
@@ -591,7 +592,7 @@ public final class Validator implements Network.Receiver {
 
   /** What the signers of some deployments signed, from the cuts that are kept. */
   public void intents(List<Hash> ids, Consumer<Answer<IntentSearch.Findings>> answer) {
-    new IntentSearch(keeper.history, this::epoch, answer).start(ids);
+    new IntentSearch(keeper.history, inquiries, this::epoch, answer).start(ids);
   }
 
   private Epoch epoch() {

@@ -63,29 +63,44 @@ final class LoggedChanges {
 
   /** Merged as {@link Strips}, unless those are too large, or the log no longer has them. */
   Optional<byte[]> merged(List<Logged> some, int bytesMax) {
-    Encoder out = new Encoder();
     Encoder strip = new Encoder();
     try {
-      List<Run> all = some.stream().map(this::load).toList();
+      Replay all = new Replay(log, some.stream().map(this::load).toList());
+      // Keys are hashes, so one subtree soon tells whether the rest is worth merging.
+      long likelyBytes = 0;
       for (Section section : Section.ALL) {
-        for (Position within : new Replay(log, all).subtreesOf(section)) {
-          strip.reset();
-          for (Run run : all) {
-            run.forEach(log, within, (bytes, at) -> strip.raw(bytes, at, Strips.sizeAt(bytes, at)));
-          }
-          if (strip.size() > RecentChanges.MERGED_BYTES_MAX) {
+        List<Position> subtrees = all.subtreesOf(section);
+        likelyBytes += (long) subtrees.size() * mergedIn(subtrees.getFirst(), all, strip).length;
+      }
+      if (likelyBytes > bytesMax && sizeOf(some) > bytesMax) {
+        return Optional.empty();
+      }
+      Encoder out = new Encoder((int) Math.min(bytesMax, likelyBytes * 9 / 8));
+      for (Section section : Section.ALL) {
+        for (Position within : all.subtreesOf(section)) {
+          byte[] part = mergedIn(within, all, strip);
+          if (part.length > bytesMax - out.size()) {
             return Optional.empty();
           }
-          strip.writeTo((bytes, length) -> out.raw(Strips.merged(section, bytes, length)));
-          if (out.size() > bytesMax) {
-            return Optional.empty();
-          }
+          out.raw(part);
         }
       }
       return Optional.of(out.toArray());
     } catch (DamagedStateException freed) {
       return Optional.empty();
     }
+  }
+
+  private byte[] mergedIn(Position within, Replay all, Encoder strip) {
+    strip.reset();
+    for (Run run : all.runs()) {
+      run.forEach(log, within, (bytes, at) -> strip.raw(bytes, at, Strips.sizeAt(bytes, at)));
+    }
+    return Strips.merged(within.section(), strip.toArray());
+  }
+
+  static long sizeOf(List<Logged> some) {
+    return some.stream().mapToLong(Logged::bytes).sum();
   }
 
   private Run load(Logged logged) {

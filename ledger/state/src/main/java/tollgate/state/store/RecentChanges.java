@@ -19,8 +19,11 @@ public final class RecentChanges {
   /** The most that a merge gives, and that it takes from memory. */
   public static final int MERGED_BYTES_MAX = 32 << 20;
 
-  /** Most changes are replaced within seconds, so a merge reads so many times what it may give. */
-  public static final int READ_PER_MERGED_BYTE = 3;
+  /**
+   * Most changes are replaced within seconds, so a merge reads up to so many times what it may
+   * give.
+   */
+  public static final int READ_PER_MERGED_BYTE = 4;
 
   private static final int SLAB_BYTES = 64 << 10;
 
@@ -47,7 +50,9 @@ public final class RecentChanges {
    */
   public OptionalLong sizeBytes(long afterHeight, long toHeight) {
     List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
-    return runs.isEmpty() ? sizeInRing(afterHeight, toHeight) : OptionalLong.of(sizeOf(runs));
+    return runs.isEmpty()
+        ? sizeInRing(afterHeight, toHeight)
+        : OptionalLong.of(LoggedChanges.sizeOf(runs));
   }
 
   /** Whether changes that lead to a height outlast those in memory. */
@@ -58,10 +63,6 @@ public final class RecentChanges {
   /** To a lower height, only changes that are logged can lead. */
   public synchronized long oldestInMemory() {
     return endByHeight.isEmpty() ? lastHeight : endByHeight.firstKey();
-  }
-
-  private static long sizeOf(List<LoggedChanges.Logged> runs) {
-    return runs.stream().mapToLong(LoggedChanges.Logged::bytes).sum();
   }
 
   private synchronized OptionalLong sizeInRing(long afterHeight, long toHeight) {
@@ -80,7 +81,9 @@ public final class RecentChanges {
     List<LoggedChanges.Logged> runs = logged.between(afterHeight, toHeight);
     long readBytesMax = (long) READ_PER_MERGED_BYTE * bytesMax;
     if (!runs.isEmpty()) {
-      return sizeOf(runs) > readBytesMax ? Optional.empty() : logged.merged(runs, bytesMax);
+      return LoggedChanges.sizeOf(runs) > readBytesMax
+          ? Optional.empty()
+          : logged.merged(runs, bytesMax);
     }
     long from;
     long size;

@@ -13,7 +13,7 @@ import tollgate.codec.MalformedException;
 final class Strips {
   static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private static final int OFFSET_BITS = 26;
+  private static final int OFFSET_BITS = 27;
 
   private final byte[] bytes;
 
@@ -54,10 +54,10 @@ final class Strips {
     return all.merge();
   }
 
-  /** The same for the start of an array, which holds one section's changes and no header. */
-  static byte[] merged(Section section, byte[] changes, int length) {
+  /** The same for one section's changes, with no header. */
+  static byte[] merged(Section section, byte[] changes) {
     Strips all = new Strips(changes);
-    for (int at = 0; at < length; at += sizeAt(changes, at)) {
+    for (int at = 0; at < changes.length; at += sizeAt(changes, at)) {
       all.add(section, at);
     }
     return all.merge();

@@ -3,6 +3,7 @@ package tollgate.validator.leap;
 import static tollgate.state.store.RecentChanges.MERGED_BYTES_MAX;
 import static tollgate.state.store.RecentChanges.READ_PER_MERGED_BYTE;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Anchor;
 import tollgate.crypto.Votes;
@@ -31,7 +31,13 @@ public final class LeapServer {
   /** An anchor is large, so only the newest, the logged and one in so many heights are kept. */
   private static final int HEIGHTS_PER_LANDING = 8;
 
-  private record Landing(Anchor anchor, Votes votes, boolean isLogged) {}
+  private record Landing(Anchor anchor, Votes votes, boolean isLogged) {
+    Route routeAlong(List<Checkpoint> chain, int changesBytes) {
+      int length = (int) (votes.ballot().number() - chain.getFirst().height()) + 1;
+      return new Route(
+          anchor, new CertifiedCheckpoint(chain.subList(0, length), votes), changesBytes);
+    }
+  }
 
   private final Supplier<Optional<RecentChanges>> changes;
   private final ServedChanges toPeers;
@@ -86,37 +92,24 @@ public final class LeapServer {
     long after = request.afterHeight();
     ServedChanges served = isGuest ? toGuests : toPeers;
     int bytesWanted = Math.min(request.bytesWanted(), served.mergedBytesMax);
-    // Only a merge shows whether the longer way is small enough.
-    List<Supplier<Optional<Route>>> tries =
-        List.of(
-            routeFrom(after, (long) READ_PER_MERGED_BYTE * bytesWanted, served, bytesWanted),
-            routeFrom(after, bytesWanted, served, served.mergedBytesMax));
-    return () ->
-        Optional.of(
-            new Message.RouteReply(
-                after,
-                tries.stream()
-                    .flatMap(it -> it.get().stream())
-                    .findFirst()
-                    .map(route -> Bytes.wrap(route.toBytes()))
-                    .orElse(Bytes.EMPTY)));
-  }
-
-  private Supplier<Optional<Route>> routeFrom(
-      long after, long readBytesMax, ServedChanges served, int bytesMax) {
     RecentChanges recent = changes.get().orElse(null);
-    Landing landing = recent == null ? null : landingFor(after, readBytesMax, recent);
-    if (recent == null || landing == null) {
-      return Optional::empty;
+    List<Landing> tries = recent == null ? List.of() : landingsToTry(after, bytesWanted, recent);
+    if (recent == null || tries.isEmpty()) {
+      return () -> Optional.of(new Message.RouteReply(after, Bytes.EMPTY));
     }
-    long certified = landing.votes.ballot().number();
-    var way =
-        new CertifiedCheckpoint(
-            List.copyOf(checkpoints.subMap(after, true, certified, true).values()), landing.votes);
-    return () ->
-        served
-            .between(after, landing.anchor.height(), recent, bytesMax)
-            .map(all -> new Route(landing.anchor, way, all.length));
+    long certified = tries.getFirst().votes.ballot().number();
+    List<Checkpoint> chain = List.copyOf(checkpoints.subMap(after, true, certified, true).values());
+    return () -> {
+      for (Landing landing : tries) {
+        int bytesMax = landing.equals(tries.getLast()) ? served.mergedBytesMax : bytesWanted;
+        byte[] all = served.between(after, landing.anchor.height(), recent, bytesMax).orElse(null);
+        if (all != null) {
+          Route route = landing.routeAlong(chain, all.length);
+          return Optional.of(new Message.RouteReply(after, Bytes.wrap(route.toBytes())));
+        }
+      }
+      return Optional.of(new Message.RouteReply(after, Bytes.EMPTY));
+    };
   }
 
   /** Answers a peer, at once if the changes are still kept from its route. */
@@ -156,16 +149,34 @@ public final class LeapServer {
     return new Message.ChangesSlice(request, Bytes.wrap(Arrays.copyOfRange(all, from, to)));
   }
 
-  /** The newest within that size, or else the first. */
-  private @Nullable Landing landingFor(long after, long readBytesMax, RecentChanges recent) {
+  /**
+   * Only a merge shows whether a long way is small enough, so the furthest come first. The last is
+   * within the wanted size even unmerged, or else is the nearest that there is.
+   */
+  private List<Landing> landingsToTry(long after, int bytesWanted, RecentChanges recent) {
     if (!checkpoints.containsKey(after)) {
-      return null;
+      return List.of();
     }
-    Landing best = null;
+    long readBytesMax = (long) READ_PER_MERGED_BYTE * bytesWanted;
+    NavigableMap<Long, Long> sizes = new TreeMap<>();
     for (Landing next : landings.tailMap(after, false).values()) {
       OptionalLong bytes = recent.sizeBytes(after, next.anchor.height());
-      best = bytes.isPresent() && (best == null || bytes.getAsLong() <= readBytesMax) ? next : best;
+      if (!sizes.isEmpty() && next.isLogged && bytes.orElse(0) > readBytesMax) {
+        break;
+      }
+      bytes.ifPresent(size -> sizes.put(next.anchor.height(), size));
     }
-    return best;
+    List<Landing> tries = new ArrayList<>();
+    for (var next : sizes.reversed().entrySet()) {
+      if (next.getValue() <= bytesWanted || next.getKey().equals(sizes.firstKey())) {
+        tries.add(landings.get(next.getKey()));
+        break;
+      }
+      if (next.getValue() <= readBytesMax) {
+        tries.add(landings.get(next.getKey()));
+        readBytesMax = next.getValue() * 3 / 4;
+      }
+    }
+    return tries;
   }
 }

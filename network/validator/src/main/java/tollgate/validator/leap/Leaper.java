@@ -82,7 +82,9 @@ public final class Leaper {
   /** The fetch that was asked for unwanted, until its route comes. */
   private @Nullable LeapFetch scout;
 
-  private boolean hasScouted;
+  /** Whether scouting has found too little to go on with. */
+  private boolean isScoutedOut;
+
   private long nextLogMicros = Long.MIN_VALUE;
   private long gainedMicros;
   private long movedMicros;
@@ -114,7 +116,7 @@ public final class Leaper {
         giveUp(fetch);
       }
     }
-    hasScouted &= isOpening();
+    isScoutedOut &= isOpening();
     if (!fetches.isEmpty() && !patient.mayLeap() && !isOpening()) {
       giveUp(fetches.getFirst());
     }
@@ -150,10 +152,10 @@ public final class Leaper {
 
   private void onScouted(LeapFetch fetch) {
     scout = null;
-    hasScouted = true;
     long height = patient.openingHeight().orElseGet(patient::executedHeight);
     if (fetch.route().receiptsAbove(height) < SCOUTED_RECEIPTS_MIN) {
       fetches.remove(fetch);
+      isScoutedOut = true;
     }
   }
 
@@ -202,7 +204,8 @@ public final class Leaper {
         (patient.mayLeap() || isOpening())
             && !servers.haveFailed()
             && !isHeldUp
-            && ((isBusy() && !fetches.contains(scout))
+            && (making != null
+                || fetches.stream().anyMatch(it -> !it.equals(scout))
                 || progress.shouldRest(patient.executedHeight())));
   }
 
@@ -220,9 +223,9 @@ public final class Leaper {
                 progress.onAsked();
                 ask(server, height, progress.networkHeight() - height);
               });
-    } else if (isOpening() && !hasScouted && last == null) {
-      long opening = patient.openingHeight().orElseThrow();
-      nextServer().ifPresent(server -> scout = ask(server, opening, Long.MAX_VALUE));
+    } else if (isOpening() && !isScoutedOut) {
+      long after = last == null ? patient.openingHeight().orElseThrow() : height;
+      nextServer().ifPresent(server -> scout = ask(server, after, Long.MAX_VALUE));
     }
   }
 

@@ -27,6 +27,12 @@ public final class Peers {
   /** Changes are only copied, which takes a tenth of a core at this rate. */
   private static final int CHANGES_BYTES_PER_SECOND = 64 << 20;
 
+  /** How long a busy member serves before its share of the time counts. */
+  private static final int BURST_MICROS = 500_000;
+
+  /** Enough for the longest leap on full cores, or the next to ask would wait in vain. */
+  private static final int MERGES_BURST_MICROS = 2_000_000;
+
   /** No vote waits on a follower, and it stands in for several servers. */
   private static final int FOLLOWERS_UPLOAD_FACTOR = 4;
 
@@ -57,9 +63,9 @@ public final class Peers {
     this.committee = committee;
     this.self = self;
     int rate = (isMember ? 1 : FOLLOWERS_UPLOAD_FACTOR) * UPLOAD_BYTES_PER_SECOND;
-    this.past = new Uploads(host.loop(), Loop.Worker.BULK, rate);
-    this.merges = new Uploads(host.loop(), Loop.Worker.SERVE, rate);
-    this.merged = new Uploads(host.loop(), null, CHANGES_BYTES_PER_SECOND);
+    this.past = new Uploads(host.loop(), Loop.Worker.BULK, rate, BURST_MICROS);
+    this.merges = new Uploads(host.loop(), Loop.Worker.SERVE, rate, MERGES_BURST_MICROS);
+    this.merged = new Uploads(host.loop(), null, CHANGES_BYTES_PER_SECOND, BURST_MICROS);
   }
 
   /**

@@ -19,9 +19,6 @@ final class Uploads {
    */
   private static final int BUSY_MICROS_PER_SECOND = 150_000;
 
-  /** Enough for the longest leap. */
-  private static final int BUSY_BURST_MICROS = 500_000;
-
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
   private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
 
@@ -38,11 +35,11 @@ final class Uploads {
   private boolean mayHurry = true;
 
   /** With no worker, replies are made on the loop. */
-  Uploads(Loop loop, Loop.@Nullable Worker worker, int bytesPerSecond) {
+  Uploads(Loop loop, Loop.@Nullable Worker worker, int bytesPerSecond, int busyBurstMicros) {
     this.loop = loop;
     this.worker = worker;
     this.total = new TokenBucket(bytesPerSecond, bytesPerSecond / 32.0, loop.nowMicros());
-    this.time = new TokenBucket(BUSY_MICROS_PER_SECOND, BUSY_BURST_MICROS, loop.nowMicros());
+    this.time = new TokenBucket(BUSY_MICROS_PER_SECOND, busyBurstMicros, loop.nowMicros());
   }
 
   void setMayHurry(boolean now) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.host.Loop.Worker;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
@@ -25,8 +26,12 @@ import tollgate.sim.world.Speed;
 import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
 import tollgate.state.Rules;
+import tollgate.validator.IntentSearch.Findings;
+import tollgate.validator.IntentSearch.Found;
+import tollgate.validator.IntentSearch.Lack;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
+import tollgate.validator.answer.Answer;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
 import tollgate.validator.snapshot.StateSizes;
@@ -119,6 +124,28 @@ final class LeapsTest {
     assertThat(rig.count(3, Count.CUTS)).isZero();
     assertThat(rig.at(3).executedHeight()).isGreaterThan(height - NEAR_HEIGHTS);
     assertIsBack();
+  }
+
+  @Test
+  void whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers() {
+    rig.payFor(12);
+    rig.kill(3);
+    rig.payFor(10);
+    Hash id = rig.deploy(0, rig.payment()).receipt().id();
+    rig.payFor(50);
+    rig.start(3);
+    Answer<Findings> said;
+    do {
+      rig.world.runFor(SECOND / 50);
+      said = rig.result(answer -> rig.at(3).intents(List.of(id), answer));
+    } while (said instanceof Answer.Withheld);
+
+    assertThat(((Answer.Given<Findings>) said).value().byId()).containsEntry(id, Lack.PRUNED);
+    var sources = List.of(rig.member(3), rig.member(0));
+    Follower auditor = new Follower(rig.cluster, 4, sources, Settings.STANDARD, true);
+    rig.await("it is ready", auditor::isReady);
+    Findings found = rig.given(answer -> auditor.validator().intents(List.of(id), answer));
+    assertThat(found.byId().get(id)).isInstanceOf(Found.class);
   }
 
   @Test
