@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +64,10 @@ final class Cluster {
   @Nullable BiPredicate<Integer, Message> isDropped;
   @Nullable Loss loss;
   Predicate<Member> isDoor = _ -> true;
+
+  /** Draws one of so many doors: far more often the first than the last. */
+  IntUnaryOperator doorAmong;
+
   BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
 
   /** By peer and kind of frame. */
@@ -102,6 +107,7 @@ final class Cluster {
     this.costs = costs;
     this.tuning = tuning;
     world = new World(seed);
+    doorAmong = doors -> (int) (Math.pow(world.random().nextDouble(), 2) * doors);
     links = new FakeLinks(world, size);
     links.setConditions(this::carry);
     committee =
@@ -157,12 +163,12 @@ final class Cluster {
     members.forEach(member -> member.core.busyMicros = 0);
   }
 
-  /** Submits to live members at a steady rate, and far more to the first than to the last. */
+  /** Submits to live members at a steady rate. */
   void load(int perSecond, double seconds) {
     for (int i = 0; i < perSecond * seconds; i++) {
       List<Member> live = live().stream().filter(isDoor).filter(Member::takesUsers).toList();
       if (!live.isEmpty()) {
-        live.get((int) (Math.pow(world.random().nextDouble(), 2) * live.size())).submit();
+        live.get(doorAmong.applyAsInt(live.size())).submit();
       }
       world.runFor(SECOND / perSecond);
     }
@@ -301,6 +307,7 @@ final class Cluster {
       ranMicros = core.nowMicros();
       toRun.clear();
       queue.clear();
+      queuedPaddingBytes.clear();
       waiting.clear();
       heights.clear();
       links.attach(
@@ -415,6 +422,11 @@ final class Cluster {
       return numbers.isEmpty()
           ? Optional.empty()
           : Optional.of(out.raw(new byte[paddingBytes]).toArray());
+    }
+
+    @Override
+    public long waitingBytes() {
+      return queuedPaddingBytes.values().stream().mapToLong(it -> it).sum();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.logging.LogManager;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,7 @@ final class Forecast {
       cluster.uplinkBytes = options.get("mbit").longValue() * 1_000_000 / Byte.SIZE;
     }
     cluster.capacity = Math.max(1, options.get("cores").intValue());
+    cluster.doorAmong = doors -> freightDoor(doors, cluster.world.random());
     cluster.awaitReady();
     cluster.load(rate, 3);
     new Outage(cluster, rate).begin(args[5].split(":", -1));
@@ -120,6 +122,12 @@ final class Forecast {
             + " ms; p50/p99 in us-east, us-west, europe and asia "
             + byRegion(cluster));
     System.out.println(stages);
+  }
+
+  /** As in the freight workload, the door of rank r in each region has a share of about 1/r. */
+  private static int freightDoor(int doors, RandomGenerator random) {
+    int rank = (int) (0.6 * Math.pow((doors / 4.0 + 0.6) / 0.6, random.nextDouble()) - 0.6);
+    return (4 * rank + random.nextInt(4)) % doors;
   }
 
   private static Map<String, Double> optionsIn(String[] args) {
