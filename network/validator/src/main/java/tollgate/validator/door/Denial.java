@@ -15,9 +15,10 @@ enum Denial {
       Count.DENIED_LAGGING,
       Reason.BUSY,
       "this validator's blocks are staying out of the cuts; try another"),
+  /** Not for want of room: a client stays away for a while, and is no retry at the next door. */
   LAGGING(
       Count.DENIED_LAGGING,
-      Reason.BUSY,
+      Reason.BEHIND,
       "this validator is slower than the others now; try another"),
   CROWDED(
       Count.DENIED_CROWDED,

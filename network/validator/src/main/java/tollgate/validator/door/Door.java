@@ -154,7 +154,7 @@ public final class Door {
     if (lane.isPending(submission.deployment().id())) {
       return Optional.empty();
     }
-    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
+    if (lag.isLong(executor.executedHeight(), loop.nowMicros(), lane.isMember())) {
       return Optional.of(Denial.LAGGING);
     }
     if (lane.isUnheard()) {

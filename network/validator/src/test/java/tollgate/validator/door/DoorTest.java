@@ -17,6 +17,7 @@ class DoorTest {
             Denial.BACKLOG,
             Denial.RETRY,
             Denial.UNHEARD,
+            Denial.LAGGING,
             Denial.CROWDED,
             Denial.PAYER_QUEUED,
             Denial.DISK,

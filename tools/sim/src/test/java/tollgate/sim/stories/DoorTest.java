@@ -200,7 +200,7 @@ class DoorTest {
     rig.member(0).loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 2 * SECOND : 100);
     rig.deploy(1, rig.payment());
     rig.world.runFor(SECOND);
-    assertThat(answerTo(rig.payment())).isEqualTo("busy");
+    assertThat(answerTo(rig.payment())).isEqualTo("behind");
     assertThat(rig.count(0, Count.DENIED_LAGGING)).isOne();
 
     rig.member(0).loop().setJobMicros(_ -> 100);
