@@ -33,6 +33,11 @@ final class Relay {
   /** How long to wait when a third of the group is missing, which may be for good. */
   private static final long GIVE_UP_MICROS = 100_000;
 
+  /**
+   * Members end a large cut at very different times, and the first of a group can make a quorum.
+   */
+  private static final long RESULTS_MICROS = 10_000;
+
   private static final long CAREFUL_MICROS = 600_000_000;
 
   /** How many open ballots of one kind a sender may vote on, beside those that we vote on. */
@@ -290,6 +295,8 @@ final class Relay {
       share(count);
     } else if (3 * voters.cardinality() > 2 * expected.length) {
       shareWithin(count, LINGER_MICROS);
+    } else if (ballot.kind() == Ballot.Kind.CHECKPOINT && !context.pace().isLight()) {
+      shareWithin(count, RESULTS_MICROS);
     } else {
       shareWithin(count, context.pace().stretch(GIVE_UP_MICROS));
     }

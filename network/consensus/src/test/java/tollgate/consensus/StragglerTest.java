@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Vote;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 
@@ -33,6 +34,31 @@ final class StragglerTest {
     assertThat(total("block_fetches")).isEqualTo(fetches);
     assertThat(total("blocks_resent")).isZero();
     assertThat(cluster.waitMs(0.99)).isLessThan(600);
+  }
+
+  /** Three in five of two regions sign no results, so the others' votes are needed. */
+  @Test
+  void aFewResultsOfARegionDoNotWaitForTheRest() {
+    cluster.awaitReady();
+    cluster.isDropped =
+        (from, message) ->
+            from % 4 >= 2
+                && from >= 16
+                && message instanceof Message.Vote(Votes votes)
+                && votes.ballot().kind() == Ballot.Kind.CHECKPOINT
+                && votes.count() == 1;
+    offerLargeCuts(2);
+    cluster.measureFromNow();
+    offerLargeCuts(2);
+    cluster.assertAllServed();
+    assertThat(cluster.waitMs(0.5)).isLessThan(460);
+  }
+
+  private void offerLargeCuts(int seconds) {
+    for (int i = 0; i < 200 * seconds; i++) {
+      cluster.get(i % SIZE).submit(8 << 10);
+      cluster.world.runFor(Cluster.SECOND / 200);
+    }
   }
 
   /** Each leap makes them seem to keep up. Every one of their votes is needed. */
