@@ -20,6 +20,7 @@ import tollgate.api.http.Limits;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.host.ScopedLoop;
 import tollgate.kernel.Tariff;
 import tollgate.node.config.Addresses;
@@ -231,6 +232,10 @@ final class Node implements Running {
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
+  }
+
+  Loop loop() {
+    return loop;
   }
 
   /** Any thread may ask. */

@@ -56,7 +56,7 @@ public final class NodeMain {
     Node node = Node.start(config, interposer, Optional.empty(), NodeMain::halt);
     stopAtExit(node);
     HeapSizer.start();
-    WarmUp.start(node::phase);
+    WarmUp.start(node::phase, node.loop());
     // The node's own threads would not keep the process alive.
     new CountDownLatch(1).await();
   }

@@ -4,6 +4,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.Supplier;
+import tollgate.host.Loop;
 import tollgate.validator.Phase;
 
 /**
@@ -20,11 +21,11 @@ final class WarmUp {
   private WarmUp() {}
 
   /** Any thread must be able to ask for the phase. */
-  static void start(Supplier<Phase> phase) {
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> run(phase));
+  static void start(Supplier<Phase> phase, Loop loop) {
+    Thread.ofPlatform().daemon().name("warm-up").start(() -> run(phase, loop));
   }
 
-  private static void run(Supplier<Phase> phase) {
+  private static void run(Supplier<Phase> phase, Loop loop) {
     try {
       boolean isReturning = outlastsAStart(phase);
       if (isReturning) {
@@ -34,6 +35,7 @@ final class WarmUp {
         Thread.sleep(POLL);
       }
       BackgroundPriority.lower();
+      WorkersWithSlack.lower(loop, Runtime.getRuntime().availableProcessors());
       if (!isReturning) {
         awaitCalmCompilers();
         startVectors();

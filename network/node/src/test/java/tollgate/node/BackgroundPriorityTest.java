@@ -25,7 +25,7 @@ class BackgroundPriorityTest {
     assertThat(nicenessOf(Path.of("/proc/thread-self"))).isEqualTo(own);
   }
 
-  private static int nicenessOf(Path thread) throws IOException {
+  static int nicenessOf(Path thread) throws IOException {
     String stat = Files.readString(thread.resolve("stat"));
     return Integer.parseInt(
         stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1)[NICENESS_FIELD]);

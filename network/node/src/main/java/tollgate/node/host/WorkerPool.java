@@ -1,7 +1,6 @@
 package tollgate.node.host;
 
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -15,9 +14,9 @@ public final class WorkerPool implements Workers, AutoCloseable {
   private static final int DEPLOYMENTS_MIN = 256;
 
   private final int helpers;
-  private final ExecutorService executor;
+  private final ThreadPoolExecutor executor;
 
-  /** With so many threads in all, the caller's among them. The others start when first needed. */
+  /** With so many threads in all, the caller's among them. */
   public WorkerPool(int threads) {
     helpers = threads - 1;
     int size = Math.max(1, helpers);
@@ -30,6 +29,10 @@ public final class WorkerPool implements Workers, AutoCloseable {
             new ArrayBlockingQueue<>(size),
             Thread.ofPlatform().daemon().name("tollgate-assist-", 1).factory(),
             new ThreadPoolExecutor.DiscardOldestPolicy());
+    if (helpers > 0) {
+      // Or each would inherit the priority of whoever first needs it.
+      executor.prestartAllCoreThreads();
+    }
   }
 
   /** One thread for each core that the process may use. */
