@@ -2,7 +2,14 @@ import { demand } from "./codec.js";
 import type { Timing } from "./failover.js";
 import { inquire, type Read } from "./inquiry.js";
 import { ApiError } from "./problem.js";
-import { type Cut, FEW_HEIGHTS, HEIGHTS_MAX, verifyCuts } from "./proved-cuts.js";
+import {
+  type Cut,
+  FEW_HEIGHTS,
+  type Heights,
+  HEIGHTS_MAX,
+  type ProvedCut,
+  verifyCuts,
+} from "./proved-cuts.js";
 import type { Roster } from "./roster.js";
 import { sleep } from "./sleep.js";
 
@@ -12,15 +19,17 @@ const PAUSE_MS = 200;
 export type ReadCuts = (first: number, limit: number) => Promise<Cut[]>;
 
 export function cutReader(roster: Roster, timing: Timing, signal: AbortSignal): ReadCuts {
-  return (first, limit) => {
-    const ask: Read<Cut[]> = async (peer, request, offTheClock) => {
-      const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${limit}` }, request);
-      return offTheClock(() =>
-        verifyCuts(bytes, roster.committee, [first, limit], request, (cut) => cut),
-      );
-    };
-    return inquire({ ask, isProved: true, awaitsEveryone: true, signal }, roster, timing);
+  return async (...heights) =>
+    (await readCuts(roster, timing, heights, signal)).map((it) => it.cut);
+}
+
+export function readCuts(roster: Roster, timing: Timing, heights: Heights, signal: AbortSignal) {
+  const [first, limit] = heights;
+  const ask: Read<ProvedCut[]> = async (peer, request, offTheClock) => {
+    const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${limit}` }, request);
+    return offTheClock(() => verifyCuts(bytes, roster.committee, heights, request, (it) => it));
   };
+  return inquire({ ask, isProved: true, awaitsEveryone: true, signal }, roster, timing);
 }
 
 /** Whole cuts above a height, from whoever proves them. See `Client.feed`. */

@@ -1,7 +1,9 @@
 import { Bell, type Stream } from "./bell.js";
+import { BusySubjects } from "./busy-subjects.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import type { Timing } from "./failover.js";
 import type { Histories } from "./histories.js";
+import type { History } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import { Leg } from "./place.js";
 import { platform } from "./platform.js";
@@ -41,13 +43,16 @@ export class Followers {
   readonly #openings = new Seats(SEATS);
   /** How to warn each follower that has no seat. */
   readonly #unseated = new Set<(problem: ApiError) => void>();
+  readonly #busy: BusySubjects;
   #warnedMs = -Infinity;
 
   constructor(
     private readonly histories: Histories,
     private readonly roster: Roster,
     private readonly options: Following,
-  ) {}
+  ) {
+    this.#busy = new BusySubjects(roster, options);
+  }
 
   /** Ends on the signal. Throws `pruned` once all that answer, and over a third, lack what follows. */
   async *follow(subject: Subject, start: Leg, signal: AbortSignal): AsyncGenerator<News> {
@@ -57,6 +62,7 @@ export class Followers {
     const open = (cursor: () => string) => this.#open(path, cursor, stop.signal);
     const bell = new Bell(start, open, this.options.streamSilenceMs, stop.signal);
     let leg = start;
+    let page: History | undefined;
     const warn = (problem: ApiError) => {
       try {
         this.options.onBehind(problem, leg.cursor);
@@ -70,8 +76,9 @@ export class Followers {
         stop.signal.throwIfAborted();
         const seats = await this.#seat(bell, warn, stop.signal);
         if (seats === undefined) continue;
-        const page = await this.histories
-          .after(subject, leg, this.#waitMs, stop.signal)
+        page = await this.#busy
+          .after(subject, leg, page, stop.signal)
+          .then((cuts) => cuts ?? this.histories.after(subject, leg, this.#waitMs, stop.signal))
           .finally(() => seats.leave())
           .catch((thrown: unknown) => this.#onSetback(thrown, warn, stop.signal));
         if (page === undefined) continue;

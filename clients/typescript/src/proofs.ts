@@ -135,14 +135,37 @@ export function leafOf(receipt: Uint8Array): Hash {
 }
 
 /** A cut's receipts are paired level by level, and their top is joined to the root before. */
-export function rootAfter(root: Hash, leaves: readonly Hash[]): Hash {
-  const [top] = leaves;
-  if (leaves.length <= 1) return top === undefined ? root : join(root, top);
-  const above = leaves.flatMap((left, i) => {
-    const right = leaves[i + 1];
+export class ReceiptTree {
+  readonly root: Hash;
+  readonly #levels: (readonly Hash[])[] = [];
+
+  constructor(
+    private readonly rootBefore: Hash,
+    leaves: readonly Hash[],
+  ) {
+    let level = leaves;
+    for (; level.length > 1; level = above(level)) this.#levels.push(level);
+    this.root = level[0] === undefined ? rootBefore : join(rootBefore, level[0]);
+  }
+
+  /** The way from a leaf to the root, as a proof has it. */
+  path(index: number): Uint8Array {
+    const steps = this.#levels.flatMap((level, height) => {
+      const position = index >> height;
+      const sibling = level[position ^ 1];
+      return sibling === undefined ? [] : [{ isLeft: position % 2 === 1, sibling }];
+    });
+    steps.push({ isLeft: true, sibling: this.rootBefore });
+    const out = new Encoder();
+    return out.list(steps, ({ isLeft, sibling }) => out.bool(isLeft).hash(sibling)).toBytes();
+  }
+}
+
+function above(level: readonly Hash[]): Hash[] {
+  return level.flatMap((left, i) => {
+    const right = level[i + 1];
     return i % 2 === 1 ? [] : [right === undefined ? left : join(left, right)];
   });
-  return rootAfter(root, above);
 }
 
 function mayBeShort(receipt: Receipt): boolean {

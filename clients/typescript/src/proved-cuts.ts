@@ -5,7 +5,7 @@ import type { Pages } from "./history.js";
 import type { Peer } from "./peer.js";
 import type { Place } from "./place.js";
 import { ApiError } from "./problem.js";
-import { leafOf, rootAfter, VERSION } from "./proofs.js";
+import { leafOf, ReceiptTree, VERSION } from "./proofs.js";
 import { decodeReceipt, type Receipt, skimReceipt } from "./receipt.js";
 import { inTurns } from "./turns.js";
 
@@ -13,6 +13,7 @@ import { inTurns } from "./turns.js";
 const KEYS_MAX = 150_000;
 const TURN_MS_MAX = 5_000;
 const RECEIPTS_IN_A_STEP = 200;
+const NOT_ITS_CHECKPOINTS = "the cut is not its checkpoint's";
 /** The most cuts that one request can bring. */
 export const HEIGHTS_MAX = 1000;
 /** Twice such an answer still comes in time. */
@@ -25,6 +26,15 @@ export interface Cut {
   readonly height: number;
   readonly timeMs: number;
   readonly receipts: readonly Receipt[];
+}
+
+/** A cut, and what a proof of each of its receipts is made of. */
+export interface ProvedCut {
+  readonly cut: Cut;
+  readonly encoded: readonly Uint8Array[];
+  readonly tree: ReceiptTree;
+  /** Of the whole answer: the checkpoints from below its first cut, and the votes for the last. */
+  readonly certificate: Uint8Array;
 }
 
 /** Where in one cut each subject's receipts are, by the subject's key. */
@@ -99,7 +109,7 @@ export class ProvedCuts {
   }
 }
 
-function contentsOf({ height, receipts }: Cut): Contents {
+function contentsOf({ cut: { height, receipts } }: ProvedCut): Contents {
   const contents = new Map<string, Place[]>();
   for (const [index, receipt] of receipts.entries()) {
     const place = [height, index] as const;
@@ -110,7 +120,7 @@ function contentsOf({ height, receipts }: Cut): Contents {
   return contents;
 }
 
-type Heights = readonly [first: number, limit: number];
+export type Heights = readonly [first: number, limit: number];
 
 /**
  * Throws unless these are all the receipts of some heights in a row. It yields to other work.
@@ -122,7 +132,7 @@ export function verifyCuts<T>(
   committee: Committee,
   heights: Heights,
   signal: AbortSignal,
-  keep: (cut: Cut) => T,
+  keep: (cut: ProvedCut) => T,
 ): Promise<T[]> {
   return inTurns(verify(new Decoder(bytes), committee, heights, keep), signal);
 }
@@ -131,7 +141,7 @@ function* verify<T>(
   from: Decoder,
   committee: Committee,
   [first, limit]: Heights,
-  keep: (cut: Cut) => T,
+  keep: (cut: ProvedCut) => T,
 ) {
   from.version(VERSION, "the list of cuts");
   const count = from.nat();
@@ -146,24 +156,23 @@ function* verify<T>(
     }
     cuts.push(receipts);
   }
-  const [start, ...above] = committee.readCertifiedChain(from);
+  const [[start, ...above], certificate] = from.withBytes(() => committee.readCertifiedChain(from));
   demand(from.isAtEnd && start.height === first - 1, "the cuts are of other heights");
   const all: T[] = [];
   let below = start;
   for (const receipts of cuts) {
     const own = above[all.length];
     // The count comes first, so that a liar's cut is no dearer to add up than a true one.
-    demand(
-      own?.receiptCount === below.receiptCount + receipts.length &&
-        own.receiptsRoot === rootAfter(below.receiptsRoot, receipts.map(leafOf)),
-      "the cut is not its checkpoint's",
-    );
+    demand(own?.receiptCount === below.receiptCount + receipts.length, NOT_ITS_CHECKPOINTS);
+    const tree = new ReceiptTree(below.receiptsRoot, receipts.map(leafOf));
+    demand(own.receiptsRoot === tree.root, NOT_ITS_CHECKPOINTS);
     const decoded = [];
     for (const bytes of receipts) {
       decoded.push(Decoder.whole(bytes, decodeReceipt));
       if (++steps % RECEIPTS_IN_A_STEP === 0) yield;
     }
-    all.push(keep({ height: own.height, timeMs: own.timeMs, receipts: decoded }));
+    const cut = { height: own.height, timeMs: own.timeMs, receipts: decoded };
+    all.push(keep({ cut, encoded: receipts, tree, certificate }));
     below = own;
   }
   return all;

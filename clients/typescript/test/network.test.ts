@@ -449,6 +449,34 @@ test("a stream resumes on another validator with no gap, repeat or stranger", as
   await assert.rejects(pruned.client.events(payee, 1).next(), { code: "pruned" });
 });
 
+test("a busy purse is caught up on from whole cuts, or from pages if no one proves those", async (t) => {
+  const [payee, other] = [newPayee(), newPayee()];
+  const pay = (to: string) => net.client.submit(transfer.call(net.network, paying(to)));
+  const { height } = await net.deploy(transfer, paying(other));
+  for (let round = 0; round < 3; round++)
+    await Promise.all(Array.from({ length: 80 }, (_, i) => pay(i % 4 ? payee : other)));
+  await net.deploy(transfer, paying(other));
+  const catchUp = async (standIn: StandIn) => {
+    const { client } = await clientWith(t, [standIn, standIn, standIn, standIn]);
+    const seen: News[] = [];
+    for await (const news of client.events(payee, height)) if (seen.push(news) === 180) break;
+    return seen;
+  };
+  const cursors = new Set<string | null>();
+  const fromCuts = await catchUp((response, asked) => {
+    if (asked.url.pathname.endsWith("/history")) cursors.add(asked.url.searchParams.get("cursor"));
+    return passingOn(response, asked);
+  });
+  const fromPages = await catchUp(onlyAt(/cuts/, sending("false")));
+
+  const gist = (all: News[]) => all.map(({ cursor, receipt }) => [cursor, receipt.id]);
+  assert.deepEqual(gist(fromCuts), gist(fromPages));
+  assert.ok(cursors.size < 180 / 50, [...cursors].join());
+  const stranger = new Committee(net.network);
+  for (const { receipt } of fromCuts)
+    assert.deepEqual(verifyReceipt(receipt.proof, stranger), receipt);
+});
+
 test("a name's stream has its publication, and what its program emits later", async () => {
   const source = `param due: Int
     new bell, ring in { publish bell as "bell/é" | contract bell() = { Nil } |

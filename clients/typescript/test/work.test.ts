@@ -17,7 +17,7 @@ import { statement } from "../src/network.js";
 import { Peer, SMALL_BYTES_MAX } from "../src/peer.js";
 import { Leg } from "../src/place.js";
 import { ApiError } from "../src/problem.js";
-import { leafOf, rootAfter } from "../src/proofs.js";
+import { leafOf, ReceiptTree } from "../src/proofs.js";
 import { Roster } from "../src/roster.js";
 import { readState } from "../src/state.js";
 import { Agreement } from "../src/tally.js";
@@ -228,7 +228,7 @@ test("a page of old or repeated receipts is refused at the first, and not after 
 /** Each cut has two receipts. The second is on the page, so its cursor takes the checkpoint below. */
 function checkpointAt(height: number): Uint8Array {
   const parent = height === 0 ? ZERO : hashOfCheckpoint(checkpointAt(height - 1));
-  const root = rootAfter(ZERO, [ZERO, leafOf(receiptOf(0, height))]);
+  const { root } = new ReceiptTree(ZERO, [ZERO, leafOf(receiptOf(0, height))]);
   const head = new Encoder().u8(1).nat(height).hash(parent).hash(ZERO).nat(1).hash(ZERO);
   return head
     .hash(root)

@@ -19,6 +19,7 @@ final class Histories {
 
   private final Dispatch dispatch;
   private final ProvedCuts cuts;
+  private final BusySubjects busy;
 
   /** Up to here, followers have had to read proofs. A wait for news would come before each. */
   private final AtomicLong provedHeight = new AtomicLong(-1);
@@ -26,6 +27,7 @@ final class Histories {
   Histories(Dispatch dispatch) {
     this.dispatch = dispatch;
     this.cuts = new ProvedCuts(dispatch.threads().checker());
+    this.busy = new BusySubjects(dispatch);
   }
 
   /** Where one validator's history ends, an archive's goes on. */
@@ -55,7 +57,7 @@ final class Histories {
             from ->
                 from.equals(Place.START)
                     ? oldest(subject, waitMs)
-                    : news(subject, tallyAfter(from), waitMs));
+                    : busy.after(subject, from, () -> news(subject, tallyAfter(from), waitMs)));
   }
 
   private CompletableFuture<History> oldest(Subject subject, long waitMs) {
