@@ -52,9 +52,10 @@ final class BusySubjects {
   CompletableFuture<History> after(
       Subject subject, Place from, Supplier<CompletableFuture<History>> pages) {
     End end = ends.get(subject.topic());
-    boolean isBusy =
-        end != null && end.place().equals(from) && dispatch.clock().nanos() - restEndNanos >= 0;
-    return (isBusy ? fromCuts(subject, end, pages) : pages.get())
+    boolean isResting = dispatch.clock().nanos() - restEndNanos < 0;
+    return (end == null || !end.place().equals(from) || isResting
+            ? pages.get()
+            : fromCuts(subject, end, pages))
         .thenApply(page -> noted(subject, page));
   }
 
