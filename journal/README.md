@@ -183,6 +183,7 @@
 - [The promises of 0.6.0, checked from outside](promises-checked.md)
 - [The soak](soak.md)
 - [Upgrading to 0.6.0, tried from outside](upgrading-to-0.6.0.md)
+- [Upgrading to 0.8.0, tried from outside](upgrading-to-0.8.0.md)
 - [The one-machine figures of 0.6.0](figures-of-0.6.0.md)
 - [Figures from before release 0.6.0](figures-before-0.6.0.md)
 

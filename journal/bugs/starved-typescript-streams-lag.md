@@ -25,4 +25,6 @@ In that run both versions shared one busy core, with four clients each. The subj
 
 **What the attempt failed to fix.** With hundreds of validators nearly every cut may have other voters, and the sum saves little. To group by voter would take a pairing for each of 300. To chain the page's checkpoints takes those between them, which the API gives only one at a time, or with all their receipts. A route for a range of checkpoints is the next thing to try.
 
+**Since 0.8.0,** a subject that has an eighth of all receipts is [read from whole cuts](../fast-reads.md#catching-up-with-events), with one pairing for 32 of them. A smaller share still goes by pages.
+
 **Cost.** A page whose first two receipts are true can waste one sum before its lie is found. A false certificate passes with a chance of 2^-64.
