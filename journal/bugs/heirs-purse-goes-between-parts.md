@@ -17,3 +17,5 @@
 | Keep the heir's purse open while the estate is owed | It needs an index from heirs to estates, and a look-up for every purse that closes |
 
 An asset's account always has a deposit, so an heir who has none still gets that asset in one sum with the last of it, unasked. The next test in that file holds this.
+
+**One more of the kind,** found by reading: a turn passes eight heirs that have ended themselves, and money stayed with the ninth. That estate is now listed, and sends it on in the next cut. `andSoOnThroughAnyNumberOfEndedHeirs` holds this.

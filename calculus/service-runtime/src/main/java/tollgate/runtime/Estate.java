@@ -22,7 +22,7 @@ record Estate(Hash address, Hash service, Hash heir) {
   /** Before, only the assets among a service's arguments went to its heir. */
   static final Gate TAKES_EVERY_ASSET = Gate.since(8);
 
-  /** Money passes so many heirs that have ended themselves. */
+  /** In one turn, money passes so many heirs that have ended themselves. */
   private static final int GENERATIONS_MAX = 8;
 
   static Estate of(Deployed service) {
@@ -54,9 +54,13 @@ record Estate(Hash address, Hash service, Hash heir) {
   /** The heir, or its own heir if it was a service that has gone. */
   Hash payee(ServiceCut cut) {
     Hash payee = heir;
-    for (int passed = 0; passed < GENERATIONS_MAX && cut.has(TAKES_EVERY_ASSET); passed++) {
+    for (int passed = 0; cut.has(TAKES_EVERY_ASSET); passed++) {
       Estate next = find(cut.services.records, payee);
       if (next == null) {
+        break;
+      }
+      if (passed == GENERATIONS_MAX) {
+        cut.estatesOnTheWay.add(payee);
         break;
       }
       cut.count(Prices.rowTicks(0));

@@ -69,6 +69,9 @@ public final class ServiceCut {
   /** The purses that they have paid in any asset, if an {@link Estate} needs to know. */
   final Set<Hash> paidAssetsByTurns = new HashSet<>();
 
+  /** The ended heirs at which their payments have stopped, to go on in the next cut. */
+  final List<Hash> estatesOnTheWay = new ArrayList<>(0);
+
   private final World world;
   private final HashIndex touched = new HashIndex(16);
 
@@ -285,6 +288,7 @@ public final class ServiceCut {
    */
   public List<Outcome.Change> wakeEstates(List<Progress> ofMachine) {
     OpenEstates estates = services.estates;
+    estatesOnTheWay.forEach(it -> estates.add(it, timeMs));
     if (!has(Estate.TAKES_EVERY_ASSET) || estates.isEmpty()) {
       return List.of();
     }

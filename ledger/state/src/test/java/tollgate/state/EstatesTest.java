@@ -155,6 +155,21 @@ class EstatesTest {
     assertThat(exchange.ledger.balance(STRANGER)).isEqualTo(9);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 20})
+  void andSoOnThroughAnyNumberOfEndedHeirs(int count) {
+    Hash heir = STRANGER;
+    for (int i = 0; i < count; i++) {
+      heir = serviceEndingAt(1_500_000, "heir" + i, heir);
+    }
+    String child = text(serviceEndingAt(2_000_000, "child", heir));
+    story.call(1, "bank.issue(%1$s, 5); deposit(draw(wallet, 9), %1$s)".formatted(child), bank);
+    exchange.runOut();
+
+    assertThat(exchange.ledger.account(AssetsTest.dollarOf(bank), STRANGER).balance()).isEqualTo(5);
+    assertThat(exchange.ledger.balance(STRANGER)).isEqualTo(9);
+  }
+
   @Test
   void aLaterPaymentNeedsOnlyTheAddressAndTheHeir() {
     String stall = text(serviceEndingAt(2_000_000, "stall", Exchange.wallet(3).address()));
