@@ -66,6 +66,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A read within 2 ms of a drift was answered from the drifted state](read-right-behind-a-drift.md) | none | [`FailingReadsTest.aReadRightBehindADriftIsNotAnsweredFromIt`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [An import's answer with a stack and a member was not tested, or did not compile](answers-with-stacks-and-members.md) | none | [`GeneratedSourcesTest`](../../calculus/soundness/src/test/java/tollgate/soundness/services/GeneratedSourcesTest.java) |
 | [The command refused an account's owner as the payer of its call](owner-cannot-sponsor.md) | none | [`AccountsTest.anOwnerPaysForItsAccountsCallAndGivesNoMore`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [The explorer and the freight board said too little in a stall, and forgot their place](pages-say-too-little.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |

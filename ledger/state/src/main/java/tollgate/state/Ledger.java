@@ -179,6 +179,11 @@ public final class Ledger implements Contracts {
     return prove(Hash.ZERO).stateRoot().equals(checkpoint.stateRoot());
   }
 
+  /** The quick part of that, which looks at the root alone. */
+  public boolean hasRootOfItsCheckpoint() {
+    return commons.store().committedRoot().equals(checkpoint.stateRoot());
+  }
+
   /** What peers need to {@link #leap} to the last heights. Any thread may ask. */
   public RecentChanges recentChanges() {
     return commons.store().recentChanges();

@@ -144,10 +144,12 @@ final class StateReads {
     return phase.get().whyClosed().or(() -> Optional.of(OLD).filter(_ -> freshness.isOldByClock()));
   }
 
-  /** On the worker. The check takes longer than most reads, so a burst of them shares one. */
+  /** On the worker. The full check takes longer than most reads, so a burst of them shares one. */
   private boolean isSound(Ledger ledger) {
     long now = loop.nowMicros();
-    if (ledger.checkpoint().equals(soundAt) && now < soundUntilMicros) {
+    if (ledger.checkpoint().equals(soundAt)
+        && now < soundUntilMicros
+        && ledger.hasRootOfItsCheckpoint()) {
       return true;
     }
     soundAt = ledger.isAtItsCheckpoint() ? ledger.checkpoint() : null;

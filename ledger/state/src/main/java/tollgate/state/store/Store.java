@@ -414,6 +414,11 @@ public final class Store {
     return true;
   }
 
+  /** The state root as of the last commit. */
+  public Hash committedRoot() {
+    return tree.root().hash();
+  }
+
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
     flush();

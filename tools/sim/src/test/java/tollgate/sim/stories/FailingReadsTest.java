@@ -61,6 +61,18 @@ class FailingReadsTest {
     assertGoesOn();
   }
 
+  @Test
+  void aReadRightBehindADriftIsNotAnsweredFromIt() {
+    rig.payFor(2);
+    rig.member(1).loop().setJobMicros(_ -> 100);
+    rig.member(1).tamper();
+    Answer<Reading<Long>> behind =
+        rig.result(
+            answer -> rig.member(1).call(it -> it.read(0, FailingReadsTest::allBalances, answer)));
+
+    assertThat(behind).isInstanceOf(Answer.Withheld.class);
+  }
+
   private Answer<Reading<Long>> read(Function<Ledger, Long> query) {
     return rig.result(answer -> rig.at(1).read(0, query, answer));
   }
