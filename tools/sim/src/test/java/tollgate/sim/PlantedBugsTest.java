@@ -152,8 +152,8 @@ class PlantedBugsTest {
   void aTimerThatRunsAnotherMethodAfterAnUpgrade() throws Exception {
     plant(
         SERVICES + "Turn.java",
-        "service.timed(timer.method())",
-        "service.service().methods().get(timer.method())");
+        "service.timed(timer.method()),",
+        "service.service().methods().get(timer.method()),");
     assertThat(hunt(Traffic.CLUB, Fault.KILL, "ended early|owes .*PROMISEE")).isPresent();
   }
 
