@@ -42,7 +42,7 @@ final class Activation {
 
   private final Model model;
   private final Hash payer;
-  private final Map<RowId, Hash> depositors = new HashMap<>();
+  private final Map<RowId, Model.Row> removed = new HashMap<>();
   private final Map<Model.Party, Long> newEnds = new HashMap<>();
   private Frame frame;
 
@@ -139,7 +139,7 @@ final class Activation {
               party, party.service.methods().get(it.method()), all(it.arguments()), frame.caller());
       case Term.Invoke it -> invoke(it, all(it.arguments()));
       case Term.AddressOf it -> {
-        Model.Party imported = model.services.get(party.call.imports().get(it.service()));
+        Model.Party imported = model.services.get(party.imports.get(it.service()));
         require(party.service != null || model.timeMs < imported.endMs);
         yield Values.of(imported.address);
       }
@@ -220,6 +220,11 @@ final class Activation {
         boolean isHeard = op == Primitive.ANNOUNCE || fits(Type.ADDRESS, values.getFirst());
         events += isHeard ? 1 : 0;
         yield isHeard ? Values.UNIT : Failure.FAILED;
+      }
+      case UPGRADE -> {
+        require(Upgrades.post(model, party, frame.caller(), payer, (Bytes) values.getFirst()));
+        events++;
+        yield Values.UNIT;
       }
       case COLLECT -> collect(hash(values.getFirst()), party.address);
       case ISSUED -> Values.of(party.issued(((BigInteger) values.getFirst()).intValue()));
@@ -354,15 +359,17 @@ final class Activation {
     Service.Table declared = frame.party().service.tables().get(table);
     require(fits(declared.key(), key) && fits(declared.value(), value));
     remove(table, key);
-    Hash depositor = depositors.getOrDefault(new RowId(frame.party().address, table, key), payer);
-    frame.party().tables.get(table).put(key, new Model.Row(value, depositor));
+    Model.Row old = removed.get(new RowId(frame.party().address, table, key));
+    long units = Prices.rowRoom(declared);
+    Hash depositor = old != null && old.units() == units ? old.depositor() : payer;
+    frame.party().tables.get(table).put(key, new Model.Row(value, depositor, units));
     return Values.UNIT;
   }
 
   private Object remove(int table, Object key) {
     Model.Row row = frame.party().tables.get(table).remove(key);
     if (row != null) {
-      depositors.put(new RowId(frame.party().address, table, key), row.depositor());
+      removed.put(new RowId(frame.party().address, table, key), row);
     }
     return row == null ? Failure.FAILED : row.value();
   }
@@ -409,7 +416,7 @@ final class Activation {
   private Object invoke(Term.Invoke invoke, List<Object> arguments) {
     Hash estate = invoke.estate() == null ? null : hash(eval(invoke.estate()));
     Model.Party from = frame.party();
-    Model.Party callee = model.services.get(from.call.imports().get(invoke.service()));
+    Model.Party callee = model.services.get(from.imports.get(invoke.service()));
     require(model.timeMs < newEnds.getOrDefault(callee, callee.endMs));
     for (Object argument : arguments) {
       require(

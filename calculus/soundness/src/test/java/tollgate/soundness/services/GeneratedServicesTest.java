@@ -38,9 +38,16 @@ class GeneratedServicesTest {
     long calls = 0;
     long aborted = 0;
     long later = 0;
+    long widened = 0;
+    long partners = 0;
     Map<AssetMove.Kind, Integer> moves = new EnumMap<>(AssetMove.Kind.class);
     for (long seed = 0; seed < SEEDS; seed++) {
-      for (Result result : seeded(seed, it -> new Story(it).run(40).windUp()).market.results) {
+      Story story = seeded(seed, it -> new Story(it).run(40).windUp());
+      for (Model.Party party : story.model.services.values()) {
+        widened += party.service.tables().equals(party.first().service().tables()) ? 0 : 1;
+        partners += party.imports.size() - party.call.imports().size();
+      }
+      for (Result result : story.market.results) {
         boolean isLater = result.progress().phase() == Progress.Phase.LATER;
         later += isLater && result.progress().reductions() > 0 ? 1 : 0;
         result.assets().forEach(it -> moves.merge(it.kind(), 1, Integer::sum));
@@ -49,10 +56,12 @@ class GeneratedServicesTest {
       }
     }
     System.out.printf(
-        "%d calls, %d aborted; %d timers and ends; %s%n", calls, aborted, later, moves);
+        "%d calls, %d aborted; %d timers and ends; %d widened, %d new imports; %s%n",
+        calls, aborted, later, widened, partners, moves);
     assertThat(moves.values()).hasSize(AssetMove.Kind.values().length).allMatch(it -> it > SEEDS);
     assertThat(aborted).isBetween(calls / 20, calls * 2 / 3);
     assertThat(later).isGreaterThan(SEEDS);
+    assertThat(List.of(widened, partners)).allMatch(it -> it > SEEDS / 10);
   }
 
   @Test
@@ -97,7 +106,7 @@ class GeneratedServicesTest {
   private static int abortEverywhere(Story story) {
     int forced = 0;
     for (Model.Party party : story.living()) {
-      for (Signature method : party.service.published()) {
+      for (Signature method : ProgramGenerator.offered(party.service)) {
         Cost full = method.cost();
         forced += starve(story, party, method, n -> new Cost(n, full.room(), full.work()));
         forced += starve(story, party, method, n -> new Cost(full.steps(), n, full.work()));

@@ -15,10 +15,10 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
-import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
@@ -36,7 +36,11 @@ final class Model {
   /** What a call did. One that aborts has no events. */
   record Effect(boolean isAborted, long steps, int events) {}
 
-  record Row(Object value, Hash depositor) {}
+  /** Its deposit is of so many units, which were enough when it was written. */
+  record Row(Object value, Hash depositor, long units) {}
+
+  /** New code, and what it holds until it is due. */
+  record Posted(Program program, long dueMs, Hash payer, Cost held) {}
 
   /** It holds so many tokens. */
   record Timer(
@@ -51,11 +55,18 @@ final class Model {
   /** A service, or a block while it runs. */
   static final class Party {
     final DirectCall call;
-    final Service service;
     final Hash address;
     final List<Object> cells = new ArrayList<>();
     final List<NavigableMap<Object, Row>> tables = new ArrayList<>();
     final List<Timer> timers = new ArrayList<>();
+    Program program;
+    Service service;
+    List<Hash> imports;
+    Posted posted;
+
+    /** The deposit of the upgrade that is in force. */
+    Coins codeDeposit = Coins.tokens(0, Hash.ZERO);
+
     long endMs;
     long committedEndMs;
     boolean isEnding;
@@ -63,12 +74,26 @@ final class Model {
 
     Party(DirectCall call, Hash address) {
       this.call = call;
-      this.service = call.instance().program().program().service();
       this.address = address;
+      this.program = first();
+      this.service = program.service();
+      this.imports = call.imports();
+    }
+
+    Hash id() {
+      return call.id();
+    }
+
+    Program first() {
+      return call.instance().program().program();
+    }
+
+    String label() {
+      return program.header().publications().getFirst().label();
     }
 
     Direct code() {
-      return call.instance().program().program().direct();
+      return program.direct();
     }
 
     Hash payer() {
@@ -78,7 +103,7 @@ final class Model {
     /** The deposit for the service itself, and what its end holds. */
     long prepaid() {
       Instance instance = call.instance();
-      Cost entry = code().entry().cost();
+      Cost entry = first().direct().entry().cost();
       long room = DirectCall.depositUnits(instance, call.intent()) - entry.room();
       long fuel = instance.fuel() - instance.unwrapSteps() - entry.steps();
       return tokens(new Cost(fuel, room, 0));
@@ -110,6 +135,11 @@ final class Model {
 
     private Party copy() {
       Party copy = new Party(call, address);
+      copy.program = program;
+      copy.service = service;
+      copy.imports = imports;
+      copy.posted = posted;
+      copy.codeDeposit = codeDeposit;
       copy.cells.addAll(cells);
       tables.forEach(table -> copy.tables.add(new TreeMap<>(table)));
       copy.timers.addAll(timers);
@@ -204,9 +234,13 @@ final class Model {
     }
     List<Object> held = new ArrayList<>(party.cells);
     held.add(Coins.tokens(party.prepaid(), party.payer()));
-    for (int i = 0; i < party.tables.size(); i++) {
-      long deposit = Market.UNIT_TOKENS * Prices.rowRoom(party.service.tables().get(i));
-      for (Row row : party.tables.get(i).values()) {
+    held.add(party.codeDeposit);
+    if (party.posted != null) {
+      held.add(Coins.tokens(tokens(party.posted.held()), party.posted.payer()));
+    }
+    for (Map<Object, Row> table : party.tables) {
+      for (Row row : table.values()) {
+        long deposit = Market.UNIT_TOKENS * row.units();
         held.addAll(List.of(row.value(), Coins.tokens(deposit, row.depositor())));
       }
     }
@@ -231,10 +265,15 @@ final class Model {
           party.timers.stream()
               .min(Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::askedMs))
               .orElse(null);
-      if (next != null && next.dueMs() <= Math.min(timeMs, party.endMs)) {
+      long untilMs = Math.min(timeMs, party.endMs);
+      long upgradeMs = party.posted == null ? Long.MAX_VALUE : party.posted.dueMs();
+      if (next != null && next.dueMs() <= Math.min(untilMs, upgradeMs)) {
         party.timers.remove(next);
         begin(next.dueMs());
-        attempt(party, next.method(), next.arguments(), next.payer());
+        Routine inForce = party.service.method(next.method().signature().name());
+        attempt(party, inForce, next.arguments(), next.payer());
+      } else if (upgradeMs <= untilMs) {
+        upgrade(party);
       } else if (next != null && timeMs >= party.endMs) {
         if (!settle(id, next)) {
           return;
@@ -249,6 +288,20 @@ final class Model {
         return;
       }
     }
+  }
+
+  /** If the new code's entry aborts, the old code stays. */
+  private void upgrade(Party party) {
+    Posted due = party.posted;
+    party.posted = null;
+    begin(timeMs);
+    attempt(
+        party,
+        due.payer(),
+        activation -> {
+          List<Object> noDraws = Upgrades.install(party, due);
+          return activation.run(party, party.code().entry(), noDraws);
+        });
   }
 
   /** For a timer past the end. Returns false if it waits for its turn. */

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -26,6 +28,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -66,6 +69,19 @@ final class ProgramGenerator {
           PAIR,
           Type.tuple(Type.text(8), Type.BOOL, Type.WIDE));
 
+  static final Routine UPGRADE =
+      new Routine(
+          Position.NONE,
+          new Signature(
+              Service.UPGRADE,
+              true,
+              false,
+              fields(Stream.of(Type.bytes(48 << 10))),
+              Type.UNIT,
+              Cost.ZERO),
+          0,
+          new Term.Apply(Position.NONE, Primitive.UPGRADE, List.of(new Term.Local(0)), null));
+
   private final Random random;
   private int labels;
 
@@ -74,8 +90,19 @@ final class ProgramGenerator {
   }
 
   static VerifiedProgram verified(Program draft) {
+    boolean isFinal = draft.service() == null || draft.service().upgrading() == null;
+    return verified(draft, isFinal ? Signature::cost : ProgramGenerator::withRoomToGrow);
+  }
+
+  static Cost withRoomToGrow(Signature need) {
+    Cost cost = need.cost();
+    Cost more = new Cost(32, need.isView() ? 0 : 8, 16_000);
+    return need.name().equals(Service.UPGRADE) ? cost : cost.plus(more);
+  }
+
+  static VerifiedProgram verified(Program draft, Function<Signature, Cost> stated) {
     // Decoded types are not shared, so joining them can pass a limit that the draft kept.
-    return switch (Checker.check(ProgramCodec.encode(Checker.price(draft)))) {
+    return switch (Checker.check(ProgramCodec.encode(Checker.price(draft, stated)))) {
       case VerifiedProgram program -> program;
       case Refusal refusal -> throw new Refused(refusal.cause(), refusal.message());
     };
@@ -107,7 +134,24 @@ final class ProgramGenerator {
   }
 
   static List<Signature> assumed(Service service) {
-    return service.published().stream().map(Signature::exported).toList();
+    return offered(service).stream().map(Signature::exported).toList();
+  }
+
+  /** Random arguments would be no code, so only {@link #posting} calls {@code upgrade}. */
+  static List<Signature> offered(Service service) {
+    return service.published().stream().filter(it -> !it.name().equals(Service.UPGRADE)).toList();
+  }
+
+  /** A block that posts a service's next code as the purse {@code a}. */
+  VerifiedProgram posting(Model.Party party, List<Model.Party> newImports) {
+    Service service = party.service;
+    Signature method =
+        signature("m" + offered(service).size(), false, service.assets().isEmpty() ? MONEY : OWN);
+    byte[] code = new UpgradeGenerator(random, party, newImports, method).generate().bytes();
+    Term argument = new Term.Literal(new Data.Blob(Bytes.wrap(code)));
+    Term entry = new Term.Invoke(Position.NONE, 0, 0, 1, List.of(argument));
+    Signature upgrade = service.method(Service.UPGRADE).signature();
+    return verified(program("", List.of(List.of(upgrade)), null, entry));
   }
 
   VerifiedProgram service(List<List<Signature>> imports, long nowMs, boolean issues) {
@@ -137,13 +181,19 @@ final class ProgramGenerator {
             ? null
             : new Service.Ending(latest, new Term.Purse(1), null);
     List<Routine> methods = new ArrayList<>();
-    Service growing = new Service(assets, cells, tables, methods, ending, null);
+    Term.Given notice = new Term.Literal(new Data.Int(random.nextInt(30)));
+    Service.Upgrading upgrading =
+        random.nextInt(3) == 0 ? new Service.Upgrading(new Term.Purse(1), notice) : null;
+    Service growing = new Service(assets, cells, tables, methods, ending, upgrading);
     TermGenerator terms = new TermGenerator(random, growing, imports);
     for (int i = 0; i < 6; i++) {
-      methods.add(terms.method(signature("m" + i, random.nextInt(6) == 0, other)));
+      methods.add(terms.method(signature("m" + i, random.nextInt(6) == 0, other), i));
+    }
+    if (upgrading != null) {
+      methods.add(UPGRADE);
     }
     ending = ending == null ? null : new Service.Ending(latest, ending.heir(), terms.onEnd());
-    Service service = new Service(assets, cells, tables, methods, ending, null);
+    Service service = new Service(assets, cells, tables, methods, ending, upgrading);
     return program("s" + labels++, imports, service, terms.entry());
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
@@ -35,7 +36,8 @@ final class Story {
 
   Story run(int cuts) {
     for (int i = 0; i < cuts; i++) {
-      cut(random.nextInt(20), Stream.generate(this::deployment).limit(random.nextInt(4)).toList());
+      Stream<DirectCall> calls = Stream.generate(this::deployment).limit(random.nextInt(4));
+      cut(random.nextInt(20), Stream.concat(posting().stream(), calls).toList());
     }
     market.checkNoneRanOut();
     return this;
@@ -90,8 +92,33 @@ final class Story {
   }
 
   DirectCall sign(VerifiedProgram program, List<Hash> imports) {
-    List<Hash> purses = purses();
+    return sign(program, imports, purses());
+  }
+
+  private DirectCall sign(VerifiedProgram program, List<Hash> imports, List<Hash> purses) {
     return market.sign(program.instantiate(arguments(purses), purses).instanceOrThrow(), imports);
+  }
+
+  /** One at a time, since the model does not say which of two services is upgraded first. */
+  private Optional<DirectCall> posting() {
+    if (living().isEmpty()
+        || random.nextInt(4) > 0
+        || model.services.values().stream().anyMatch(it -> it.posted != null && !it.isGone)) {
+      return Optional.empty();
+    }
+    Model.Party party = Library.pick(random, living());
+    Model.Party partner = Library.pick(random, living());
+    if (party.service.upgrading() == null) {
+      return Optional.empty();
+    }
+    // Nor does it say when one that has ended is gone.
+    boolean lasts = partner.service.ending() == null;
+    VerifiedProgram block = programs.posting(party, lasts ? List.of(partner) : List.of());
+    List<Hash> purses = new ArrayList<>(purses());
+    if (random.nextInt(8) > 0) {
+      purses.set(1, party.call.instance().purses().get(1));
+    }
+    return Optional.of(sign(block, List.of(party.id()), purses));
   }
 
   private DirectCall deployment() {
@@ -138,6 +165,7 @@ final class Story {
       if (party.isGone && market.has(party.call.id())) {
         long deposit = party.prepaid() - Model.tokens(party.service.ending().onEnd().cost());
         balances.merge(Holder.ofTokens(party.payer()), deposit, Long::sum);
+        balances.merge(party.codeDeposit.holder(), party.codeDeposit.count(), Long::sum);
       }
     }
     return balances;

@@ -67,7 +67,7 @@ import tollgate.kernel.service.Type;
 /** Writes random terms of the right shapes for one program. Their values need not fit. */
 final class TermGenerator {
   /** So many first methods use no caller and no import, so that timers and the end can run them. */
-  private static final int ALONE = 3;
+  static final int ALONE = 3;
 
   private static final List<String> TEXTS = List.of("", "a", "a\0", "ab", "é", "\uFFFD", "😀");
   private static final Term.Place DIGEST = new Term.Cell(0);
@@ -100,8 +100,7 @@ final class TermGenerator {
     this.other = issues ? ProgramGenerator.OWN : ProgramGenerator.MONEY;
   }
 
-  Routine method(Signature signature) {
-    int index = service.methods().size();
+  Routine method(Signature signature, int index) {
     enter(signature, index, index < ALONE);
     return new Routine(at(), signature, 0, block(signature.result(), random.nextInt(2, 7)));
   }
@@ -109,6 +108,13 @@ final class TermGenerator {
   Routine onEnd() {
     enter(Signature.unnamed(Type.UNIT), ALONE, true);
     return new Routine(at(), routine, 0, block(Type.UNIT, 3));
+  }
+
+  /** An upgrade's entry. */
+  Term firstValue(int cell) {
+    enter(Signature.unnamed(Type.UNIT), 0, true);
+    locals.addAll(ProgramGenerator.DRAWS);
+    return assign(new Term.Cell(cell), service.cells().get(cell).type());
   }
 
   Term entry() {
@@ -325,7 +331,12 @@ final class TermGenerator {
     Term.Place fuel = oneIn(2) ? stackPlace() : null;
     int index = random.nextInt(Math.min(ALONE, callable + (fuel == null ? 0 : 1)));
     Signature method = index == callable ? routine : service.methods().get(index).signature();
-    return new Term.Schedule(at(), index, arguments(method), soon(60), fuel, fallback(Type.UNIT));
+    List<Term> arguments = arguments(method);
+    Term time = soon(60);
+    // The compiler lets no upgradable service that ends owe a timer's else.
+    boolean onlyStops = service.upgrading() != null && service.ending() != null;
+    Term otherwise = onlyStops ? oneIn(8) ? null : Term.UNIT : fallback(Type.UNIT);
+    return new Term.Schedule(at(), index, arguments, time, fuel, otherwise);
   }
 
   private List<Term> arguments(Signature method) {
