@@ -177,9 +177,13 @@ class GeneratedServicesTest {
     Header header =
         new Header(old.parameters(), old.purses(), old.imports(), named, old.opens(), old.draws());
     byte[] renamed = ProgramCodec.encode(new Program(header, mutant.direct(), ""));
-    DirectCall birth =
-        story.sign(
-            Checker.check(renamed).orThrow(), imports.stream().map(it -> it.call.id()).toList());
+    List<Hash> purses = story.purses();
+    // A mutated amount may be negative for some arguments only.
+    if (!(Checker.check(renamed).orThrow().instantiate(story.arguments(purses), purses)
+        instanceof Instance instance)) {
+      return false;
+    }
+    DirectCall birth = story.market.sign(instance, imports.stream().map(Model.Party::id).toList());
     List<Signature> methods = ProgramGenerator.assumed(mutant.service());
     boolean isCovered =
         birth.instance().assetDemand().stream()
