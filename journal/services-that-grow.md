@@ -37,4 +37,15 @@ Someone who had written none of this rewrote the exchange as `examples/exchange`
 | A false pin that rules 7 let in | It binds nothing and is never shown, since only the last pins count |
 | A full ledger, a leap and a snapshot over widened rows | The same state and deposits |
 
-The differential test in `calculus/soundness` generates terms and has no upgrades. Members and optional values compile to terms that it already covers, so the new model works on sources instead.
+## The differential test
+
+At first we left `calculus/soundness` as it was, since members and optional values compile to terms that it already covers. That was a wrong guess: the compiler's own part had [two bugs](bugs/answers-with-stacks-and-members.md).
+
+| Test | Generates | Found | Planted, and caught at the default seeds |
+|---|---|---|---|
+| `GeneratedSourcesTest` | Sources with enumerations, optional values and shared names, through two imports, while the library gains members | Both bugs | An optional argument that is not tested |
+| `GeneratedServicesTest` | Upgrades with new cells, methods, columns and imports, among timers, freezes and ends | Nothing in 2,500 seeds, with 1,458 services widened and 2,482 new imports | A row that is not padded, a wider row on its old deposit, and a walk that stops at the first imports |
+
+The model widens every row at once, where the machine pads on reading. It takes the kernel's word that new code keeps what it must, has one upgrade posted at a time, and never fills the ledger. `RandomUpgradesTest` posts them in pairs.
+
+A later tester did rob the example, [by its business rules](bugs/the-exchange-could-be-robbed.md).
