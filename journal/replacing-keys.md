@@ -57,10 +57,27 @@ These are with `--purses 200000 --beside-accounts 20000`, on one thread. The con
 |---|---|---|
 | One batched read for each signer, by the wall clock | +6.9% (+1.4%), and +6.1% (+0.1%) beside one account | -0.1% (-0.2%), but +5.7% (-1.0%) beside one |
 | A filter of 2 MiB, by processor time, two seeds | +2.1% (+0.8%), +2.2% (+0.8%) | +0.9% (+0.3%), +0.8% (-0.3%) |
-| A filter of 512 KiB, asked before anything else. Chosen | +1.3% (-0.4%), +0.6% (-0.1%) | Not run again |
+| A filter of 512 KiB, asked before anything else. Chosen | +1.3% (-0.4%), +0.6% (-0.1%), and at the release +0.2% (-0.1%) | At the release, -0.3% (-1.0%) |
 
 The last row made two changes at once, and they were not measured apart. With a million accounts the filter lets a fifth of other signers through, so by these figures it would need to grow.
 
 A filter that only cuts kept up would be wrong after a leap or a snapshot, and a revoked key would then spend at that validator. So the state has a **roll**: four bytes of each such address, in the order of their first change. Records are never removed, so a ledger follows the roll by its length, however its state arrived.
 
 The load replaces no keys. The audit follows whatever changes anyone sends beside it, which `AccountsUnderKillsTest` uses.
+
+## Under kills
+
+A model ran each part once on four real validators on one machine. Unless the row says more, it killed one with SIGKILL while a step was under way, and started it again before the next. The audit of all 19,541 receipts was clean, with 35 changes of keys.
+
+| Part | Client | Seen |
+|---|---|---|
+| Three passkeys in turn, each with a limited key | TypeScript, in Chromium with its virtual authenticator | Each replaced key's payment expired. Of 8 payments of 300 on an allowance of 1,000, 3 ran each time. The payee had the exact sum |
+| An outside signer, of P-256 and of Ed25519, alone and together | The command, with OpenSSL | All 8 steps ran once, and the replaced key was not authorized |
+| Revoking a key with 300 and 521 queued calls | TypeScript | All were refused at no charge, though their import came a few cuts later |
+| Four recoveries, after a real hour, for most of which all validators were down | The command, and TypeScript | Each finished, with one, two or all four validators killed as it was sent. Earlier keys and limited keys were not authorized |
+| A recovery that was cancelled, and one that was proposed again | The command, with no kill | Neither could be finished, and the new proposal had a new delay |
+
+[`KeyChangesTest`](../tools/sim/src/test/java/tollgate/sim/stories/KeyChangesTest.java) repeats the recovery and the queued calls in the simulator.
+
+**An account's own calls can hold its change up.** An owner's key sent 700 calls that waited for an import, and so filled the payer's place in the queue. A change that the same purse paid for took 22 s, and one with a sponsor 0.55 s.
+We left that, since a thief with an owner's key has quicker ways. A limited key cannot wait for imports: while one was sending up to 600 refused payments a second, revoking it took under 0.2 s.
