@@ -25,7 +25,7 @@ Four validators of 0.7.0 with 400,000 purses, a follower and an archive take two
 The first run was far past what its share of the cores could carry. Its load ended before the switch, its kill in the first start came too early, and its Java reader did not compile.
 In the second, the TypeScript client made 850 payments and heard each once, and the Java feed counted every receipt. One of 64 commands failed: it asked only the follower, while that was restarting.
 
-**One flaw.** A follower of 0.8.0 that has fallen behind asks its sources for changes. Those of 0.7.0 answer 400, so it logs that each has failed, and leaves it alone for a quarter of a second. It still caught up in 9 s.
+**One flaw.** A follower of 0.8.0 that has fallen behind asks its sources for changes. Those of 0.7.0 answer 400, so it logs that each has failed, and leaves it alone for a quarter of a second. It still caught up in 9 s. That has since been mended.
 
 ## 0.7.0's manual, on 0.8.0
 
@@ -33,6 +33,8 @@ In the second, the TypeScript client made 850 payments and heard each once, and 
 |---|---|
 | The 73 commands of its tutorial and other pages | Each prints what the page shows |
 | Its TypeScript and Java programs, with either release's library | All work |
+| The same commands and programs, with 0.7.0's command and libraries on a network of 0.8.0 | All work |
+| The same, with 0.8.0's on a network of 0.7.0 | All work but the sponsored call, which needs [the changelog's step](../CHANGELOG.md#upgrading-clients-and-scripts) |
 | Its 59 examples and listings | 57 prove to the same bytes. `rent.rho` and `services/sealed-auction.rho` are refused for a `split … else ()`, and the changelog has their step |
 
 ## The README, the archive and the unit
