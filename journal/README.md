@@ -180,7 +180,7 @@
 - [Release 0.6.0 on 300 real validators](300-validators.md)
 - [Small disks at a high rate](small-disks.md)
 - [Streams that share a connection](shared-connections.md)
-- [The promises of 0.6.0, checked from outside](promises-checked.md)
+- [The promises of 0.6.0 and 0.8.0, checked from outside](promises-checked.md)
 - [The soak](soak.md)
 - [Upgrading to 0.6.0, tried from outside](upgrading-to-0.6.0.md)
 - [Upgrading to 0.8.0, tried from outside](upgrading-to-0.8.0.md)

@@ -1,4 +1,6 @@
-# The promises of 0.6.0, checked from outside
+# The promises, checked from outside
+
+The check of [0.8.0](#release-080) comes last. Until then this is of 0.6.0.
 
 A model that wrote none of Tollgate listed what its brief and its manual promise, recorded clients while real processes were harmed, and held the records to that list.
 
@@ -118,3 +120,58 @@ The same tester was their second reader.
   It no longer demands that they return with no operator, which is right: the runbook asks for `resume` there. But it does not check that a validator had cause to wait.
   It would also resume one in the later restarts, when the absent member has been removed and a wait for it would be a bug.
   Its kills now follow the first validator to see the epoch end, and not each one's own sight of it. As before, it only prints who had moved on, so a pass does not show that the kills fell within the handover.
+
+## Release 0.8.0
+
+A model that wrote none of Tollgate repeated the check. [The first list](#what-checked-each-promise) still stands, and these promises are new:
+
+| Promise | Checked by |
+|---|---|
+| A revoked key does nothing from the next cut on, even if it is added again, and only one of two rival changes takes effect | `revoked-keys-do-nothing`, the audit |
+| A limited key pays only its payees, and no more than its allowance, at however many validators | `allowances-hold`, the audit |
+| Every sound deployment of a final block gets a receipt | A burst of heavy calls, with no fault: all 887 that a follower had stored within their windows ran |
+| Sealing behind changes no result | `no-drift` and `no-fork`, with validators of one core, which never seal behind, beside larger ones. `tollgate replay` |
+| `spares` counts how many more can fail | Read from four validators and a follower in nine states: calm, paused, cut off, killed, wiped and stalled |
+| An outside signer's answers are verified | OpenSSL with both curves, six bad answers, and one that came after the window |
+
+The witness gained the first two checks, the rounds `slow` and `kill-behind`, a load of both kinds of contract, and the audit.
+
+**Not checked here:** guardians, passkeys, proofs of rows, and the bridge. No customers ran this time, so neither did the shipped TypeScript client, statements, upgrades or archives. There were no liars, no lost writes and no full ledger.
+
+### The first run
+
+    tools/witness/run faults --validators 4 --cores 1 1 2 2 --purses 200000 --contracts both --rate 2400 \
+      --ramp 35 --warm-up 10 --audit-after 290 --rounds kill pause slow kill-behind minority wipe handover
+
+This was `a489c3d4` with seed 1799565751, on 11 cores that other work shared, at a load average of 49 to 80. It took 11 minutes.
+The limit was taken as 3,000 a second, since a rising load first failed at 4,000. That is rough: the same load then passed 5,000 and 6,000, as other work paused.
+
+**No check broke over 748,270 deployments, and both audits were clean.** They followed 126 changes of keys. The longest silence was 2.3 s, as a validator was slowed, and the worst p99 was 0.84 s once finality was due.
+The three that were killed or wiped served again 17 to 43 s after they started, and were ready after 55 to 77 s.
+
+The witness still said **not clean.** Those returns outlasted the load, so the handover had only the probes' traffic. Also 3,236 went unserved, all in the first 30 s of the ramp and before any fault. Most had expired, so the generators had probably started late.
+
+**Planted violations.** A script, which is not kept, spoiled this record's evidence in 26 ways, one at a time, and each tripped its check. Among them were a lost receipt, a false signature, a minted token, an overdraft, a second run of one id,
+a payment by a revoked key, one past an allowance, a fork, a certificate from a minority, an old balance after a wipe, and 9 s of silence. The witness's own tests plant such faults in a small record.
+
+### The other runs
+
+| Load a second | Result |
+|---|---|
+| 200, to try the new rounds | The load was too short, so no history was read. One silence of 2.4 s, at a load average of 145 |
+| 5,000, far past that moment's limit | A third went unserved, a killed validator was not back in two minutes, and no history was read. The witness now reads it after such a round too |
+| 2,400 | 570,503 deployments, with clean audits. Only a check that was [itself wrong](bugs/witness-takes-a-name-for-a-payment.md) broke. The load ended during the wipe |
+| 3,600, with 3 million purses and 600 MB for each validator, to strain the sealing | No check of safety broke over 846,925 deployments. The cores were starved: a quarter went unserved, all three bounds on time broke, and the rounds ended before the handover |
+
+A replay of that last history, with 500 MB, was killed five times and gave every certified result. So did one whose disk ran short and then grew. Profiles showed that both validators and replays ran cuts in rows, but few samples fell in a read that overlapped a seal.
+
+### What it found
+
+No run showed a loss. Reading the fixes, and trying other inputs of their kinds, found these. All are fixed.
+
+- A timer that rules 7 had set could get another place's `else`, and so pay wages for a job that was cancelled before it began.
+- Five ways to name a channel got a slow call past the merge, so that a deadline beat it.
+- `OverloadTest` held on one seed of eight, where 0.7.0 held the same two tests on all. The door had become worse, and the fixed seed hid that.
+- [The command refused an owner as its account's payer](bugs/owner-cannot-sponsor.md), and no alert watched the spares.
+
+Of the tests that their fixes' authors had changed, two had become looser: `ServiceAbuseTest` had lost a floor, and the model of services asked the product which `else`s are owed. Both were mended.

@@ -779,6 +779,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [The witness took a dropped connection for a handover](witness-blackout-came-early.md) | `promises/early-blackout` | [`test_closing.py`](../../tools/witness/tests/test_closing.py) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [The witness crashed at a balance of over 64 bits](witness-overflows-on-a-balance.md) | none | [`test_formats`](../../tools/witness/tests/test_formats.py) |
+| [The witness said that every refusal had run](witness-takes-a-name-for-a-payment.md) | none | [`test_a_refusal_may_name_a_purse_but_not_pay_it`](../../tools/witness/tests/test_promises.py) |
 | [The witness verified only 30 certificates and read no stream, and a test of liars could skip itself](witness-sampled-certificates.md) | K61 | [`test_formats.py`](../../tools/witness/tests/test_formats.py), [`test_promises.py`](../../tools/witness/tests/test_promises.py), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A worker that only the owner may start takes every stranger for the owner](worker-trusts-all.md) | `break-programs/owner-started-worker-trusts-all` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
