@@ -91,6 +91,7 @@
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [A power cut at full load, on real machines](power-cut-on-real-machines.md)
 - [A forecast that resembles real machines, and what it chose](forecast-on-real-machines.md)
+- [The wait at 10,000 a second, change by change](the-wait-on-real-machines.md)
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)
 - [Reserving an answer before making it](reserving-answers.md)

@@ -27,3 +27,12 @@ The surge itself is **not shown** on real validators. Four of one core went from
 - A grace of 1.5 s did better for the stall, and worse after a burst.
 
 **Still marginal.** Five seconds after a burst that marks no retries, the p99 over four seeds was 538 to 613. Counting three quarters of the unheard blocks' time for retries gave 506 to 628, and took a marked burst from 506 to 493 in all four. Half was worse for both. So the test of 540 passes for its seed, and not for every seed. Among 24 doors of which a few take most, the overload's longest wait did not fall.
+
+**Mended later.** A tester, a model, found that two tests of `OverloadTest` held for one seed of eight, where 0.7.0 held for all. The figures are from the model of the doors, as the least and the most over 12 to 18 seeds.
+
+| Change | Case, and its bound | Before | After |
+|---|---|---|---|
+| Those who may be of a flood get no headroom | The honest p99 beside a valid flood: 1,000 | 951 to 1,116 | 816 to 926, with an early form of the next change |
+| Once a door has shed for a second, retries get room by the eighth power of its idle share, and all of the unheard blocks' time | The p99 five seconds after a burst that marks no retries: 540 | 492 to 628 | 490 to 536 |
+
+The price is that the last retry of a burst is served later: after 26 to 29 s in one case, where it was 23 to 24. No room at all for an idle core left some unserved. The sixth power with three quarters of that time took a fivefold burst past its bound of 10 s in five seeds of twelve.
