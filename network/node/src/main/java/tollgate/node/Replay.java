@@ -110,8 +110,8 @@ public final class Replay {
         } else if (now - reachedNanos > patience.toNanos()) {
           throw new SetupException(
               "cuts-missing",
-              "no source gave the cut at height %d. Name an archive that has it with --source, and the replay goes on from here"
-                  .formatted(reached + 1));
+              "the replay is stuck before height %d: no source gave that cut, or the disk of %s is too full to take it. Name an archive that has it with --source, or make room, and the replay goes on from here"
+                  .formatted(reached + 1, config.data()));
         }
         if (now - toldNanos > PROGRESS_PERIOD.toNanos()) {
           toldNanos = now;
