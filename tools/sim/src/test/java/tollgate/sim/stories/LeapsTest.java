@@ -111,6 +111,32 @@ final class LeapsTest {
   }
 
   @Test
+  void aLongLeapIsShortenedToWhatIsWanted() {
+    int wanted = 64 << 10;
+    rig = Rig.worldwide(1, 4, Settings.STANDARD.withState(new StateSizes(512 << 10, 64 << 10)));
+    List<Integer> sizes = new ArrayList<>();
+    UnaryOperator<Message> noting =
+        said -> {
+          if (said instanceof Message.ChangesSlice slice) {
+            sizes.add(slice.bytes().length());
+          }
+          return said;
+        };
+    rig.members().limit(3).forEach(server -> rig.lie(server, noting));
+    rig.lie(
+        3,
+        said ->
+            said instanceof Message.RouteRequest(long after, _)
+                ? new Message.RouteRequest(after, wanted)
+                : said);
+    stayAway(100);
+
+    assertIsBack();
+    assertThat(sizes).allMatch(it -> it <= wanted).anyMatch(it -> it > wanted / 2);
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
   void aLongWayIsFetchedWhileTheLedgerOpensAndNoneOfItIsRun() {
     stayAway(70);
     rig.member(3).loop().setJobMicros(by -> by == Worker.EXECUTE ? 2 * SECOND : 1_000);
@@ -133,14 +159,18 @@ final class LeapsTest {
     rig.payFor(10);
     Hash id = rig.deploy(0, rig.payment()).receipt().id();
     rig.payFor(50);
+    rig.members()
+        .limit(3)
+        .forEach(it -> rig.lie(it, said -> said instanceof Message.HistorySlice ? null : said));
     rig.start(3);
-    Answer<Findings> said;
-    do {
-      rig.world.runFor(SECOND / 50);
-      said = rig.result(answer -> rig.at(3).intents(List.of(id), answer));
-    } while (said instanceof Answer.Withheld);
+    rig.await("it serves", () -> rig.at(3).phase() == Phase.FILLING);
+    Answer<Findings> early = rig.result(answer -> rig.at(3).intents(List.of(id), answer));
+    assertThat(early).isInstanceOf(Answer.Withheld.class);
 
-    assertThat(((Answer.Given<Findings>) said).value().byId()).containsEntry(id, Lack.PRUNED);
+    rig.members().limit(3).forEach(it -> rig.lie(it, said -> said));
+    rig.awaitReady(3);
+    Findings later = rig.given(answer -> rig.at(3).intents(List.of(id), answer));
+    assertThat(later.byId()).containsEntry(id, Lack.PRUNED);
     var sources = List.of(rig.member(3), rig.member(0));
     Follower auditor = new Follower(rig.cluster, 4, sources, Settings.STANDARD, true);
     rig.await("it is ready", auditor::isReady);
