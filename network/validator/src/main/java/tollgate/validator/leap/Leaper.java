@@ -243,14 +243,20 @@ public final class Leaper {
 
   /** Those after it go too, since nothing leads to where they begin. */
   private void giveUp(LeapFetch fetch) {
-    while (fetches.contains(fetch)) {
-      fetches.removeLast();
+    while (!fetches.getLast().equals(fetch)) {
+      dropLast();
     }
+    fetches.removeLast();
     metrics.count(Count.LEAPS_LOST);
     servers.onFailure();
     if (!isBusy()) {
       patient.goOn();
     }
+  }
+
+  /** Its server is not at fault. Were its turn spent, liars could have all of the first places. */
+  private void dropLast() {
+    servers.giveTurnBack(fetches.removeLast().server);
   }
 
   private void check(LeapFetch whole) {
@@ -291,7 +297,9 @@ public final class Leaper {
       }
     }
     if (!fetches.isEmpty() && fetches.getFirst().afterHeight > patient.executedHeight()) {
-      fetches.clear();
+      while (!fetches.isEmpty()) {
+        dropLast();
+      }
     }
     if (result != Leap.Result.LANDED || !progress.isOverdue(patient.executedHeight())) {
       patient.goOn();

@@ -95,6 +95,10 @@ final class Servers {
     return next;
   }
 
+  void giveTurnBack(int server) {
+    hadTurn.clear(server);
+  }
+
   void onQuick(int server) {
     quick.set(server);
   }
