@@ -18,6 +18,7 @@
 - [The language of services](services-language.md)
 - [The proof of a service](services-proof.md)
 - [A timer's `else` runs at once, or its source is refused](timers-and-the-end.md)
+- [Finding the payments that a path skips](skipped-payments.md)
 
 ## The machine
 
@@ -38,6 +39,7 @@
 ## The ledger
 
 - [Books that add up](books-from-items.md)
+- [Whose money a payment was](origins-of-money.md)
 - [Who did what](who-did-what.md)
 - [Proofs of rows](proofs-of-rows.md)
 - [Fast reads](fast-reads.md)

@@ -3,7 +3,7 @@
 **The question.** Does a busy network of 0.7.0 reach 0.8.0 through faults with nothing lost, and do its users' programs go on?
 A model tried it with only the command and the clients. **No run showed a loss, a wrong answer or a halt.**
 
-All ran on loopback, on 11 cores that other work had saturated, at load averages of 75 to 130. So they say nothing about waits, and nothing about lost power.
+All ran on loopback, on 11 cores that other work had saturated, at load averages of 75 to 210. So they say nothing about waits, and nothing about lost power.
 
 ## The upgrade
 
@@ -21,9 +21,11 @@ Four validators of 0.7.0 with 400,000 purses, a follower and an archive take two
 |---|---|---|---|---|---|
 | `27cce010` | 3,000, with the regions' delays | All six are killed | 439,374 | 239,377 of 600,000 | Clean |
 | `27cce010` | 2,200 | A validator and both followers are killed, and then another validator is wiped | 654,182 | 0 of 594,000 | Clean |
+| `732b7f99` | 2,200 | All six are killed | 432,618 | 6,466 of 396,000, all in the load that spanned the switch | Clean |
 
 The first run was far past what its share of the cores could carry. Its load ended before the switch, its kill in the first start came too early, and its Java reader did not compile.
 In the second, the TypeScript client made 850 payments and heard each once, and the Java feed counted every receipt. One of 64 commands failed: it asked only the follower, while that was restarting.
+In the third, that client made and heard 775, no command failed, and all validators were ready 33 s after the kill. The feed of 0.7.0 also read 576 `running` receipts.
 
 **One flaw.** A follower of 0.8.0 that has fallen behind asks its sources for changes. Those of 0.7.0 answer 400, so it logs that each has failed, and leaves it alone for a quarter of a second. It still caught up in 9 s. That has since been mended.
 
