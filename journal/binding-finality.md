@@ -16,7 +16,7 @@
 - The ledger cannot refuse what is final, so voters bound the queue, by bytes. `Allowance` has the argument. They count blocks only above the certified height, or a slow voter would stop voting. That doubles the bound.
 - No one votes for a block after a cut that may end the epoch. `Unrun` has the argument. Running the later cuts would not do, since validators need one last cut to agree on.
 - Doors count what is queued as backlog until it runs, for up to 10 s.
-- Deadlines are held contract by contract. A call also holds the services behind its imports, whose ids are stored with it, since an import may end while it waits. One held clock for all would let any payer with a timer stop everyone's calls. `now()` is not set back for a queued call, since a service could then see time go backwards.
+- Deadlines are held contract by contract. A call also holds the services behind its imports, whose ids are stored with it, since an import may end while it waits. So it does [the plain contracts behind its open names and forwarders](bugs/deadline-beats-a-queued-call.md). One held clock for all would let any payer with a timer stop everyone's calls. `now()` is not set back for a queued call, since a service could then see time go backwards.
 
 **Measured.** On four real validators, all 5,000 ran after the restart, where 716 had not. In a burst of heavy calls with 4 s left, all 819 that were final in time ran, where 329 of 888 had expired. With 2 s left, five cold processes on five cores stored no cut in time, so that try showed nothing. At 500 a second in four simulated regions, three cuts with blocks were final after an epoch's last, and now none is. A forecast of 96 overloaded validators was the same to the millisecond with and without the voters' new checks.
 

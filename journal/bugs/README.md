@@ -171,6 +171,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A node took a dropped idle connection for a failed source](dead-kept-connection-fails-a-source.md) | none | [`ApiQueryTest.onlyARequestThatAKeptConnectionDroppedIsSentAgain`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java) |
 | [A stranger's empty call let a deadline beat a timely one](deadline-beats-a-timely-call.md) | `deadline-beats-a-timely-call` | [`LateCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [A deadline beat a queued call that did not import its contract](deadline-beats-a-queued-call.md) | none | [`QueuedWaysTest`](../../ledger/state/src/test/java/tollgate/state/QueuedWaysTest.java) |
 | [A deadline beat a timely call that came by an open name](deadline-beats-a-call-on-an-open-name.md) | none | [`LateOpenCallsTest`](../../ledger/state/src/test/java/tollgate/state/LateOpenCallsTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |

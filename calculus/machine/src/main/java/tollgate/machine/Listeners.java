@@ -14,6 +14,7 @@ import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.State;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
@@ -34,11 +35,20 @@ final class Listeners {
         .toList();
   }
 
+  Optional<Hash> upgradeOf(Name name) {
+    return choiceOf(name).map(it -> successorIn(it).map(Author::id).orElse(it.cause()));
+  }
+
+  /** The upgrade that a name's calls are passed on to. */
+  Optional<Author> successorOf(Name name) {
+    return choiceOf(name).flatMap(Listeners::successorIn);
+  }
+
   /**
    * The contract that takes upgrades tests its caller, and then replaces one message: a list that
    * is empty, or holds the name that calls are passed on to.
    */
-  Optional<Hash> upgradeOf(Name name) {
+  private Optional<Message> choiceOf(Name name) {
     Continuation taker = name.type().isUpgradable() ? oldestOn(name, Limits.ARITY_MAX) : null;
     if (taker != null
         && pastLets(taker.receive().body().proc()) instanceof Proc.If test
@@ -46,19 +56,14 @@ final class Listeners {
         && replace.binds().getFirst().channel() instanceof Expr.Var(int slot)
         && slot < taker.values().size()
         && taker.values().get(slot) instanceof Name current) {
-      return successorIn(channel(current, 1).firstMessage(Channel.NO_KEY, 0, _ -> true));
+      return Optional.ofNullable(channel(current, 1).firstMessage(Channel.NO_KEY, 0, _ -> true))
+          .filter(it -> it.values().get(0) instanceof Value.Items list && !list.items().isEmpty());
     }
     return Optional.empty();
   }
 
-  private static Optional<Hash> successorIn(@Nullable Message choice) {
-    if (choice != null
-        && choice.values().get(0) instanceof Value.Items list
-        && !list.items().isEmpty()) {
-      Name successor = Port.anchorOf(list);
-      return Optional.of(successor == null ? choice.cause() : successor.owner().id());
-    }
-    return Optional.empty();
+  private static Optional<Author> successorIn(Message choice) {
+    return Optional.ofNullable(Port.anchorOf(choice.values().get(0))).map(Name::owner);
   }
 
   private static Proc pastLets(Proc proc) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.state.Usage;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Code;
 import tollgate.machine.value.Name;
@@ -344,6 +346,11 @@ public final class Machine {
     return new OpenWays(state, loadTicksMax).leadToDeadlines(opens);
   }
 
+  /** A fresh ration of searches, given how to read the label keys of an intent's imports. */
+  public Leads leads(Function<Bytes, List<Hash>> importsIn) {
+    return new Leads(state, importsIn);
+  }
+
   /** A count that grows by the work of each load. A cut starts it afresh. */
   public long loadTicks() {
     return state.ticks();
@@ -399,7 +406,11 @@ public final class Machine {
 
   /** The same among those of a name's program, or never. */
   public long nextTimerMs(Publication name) {
-    var first = state.space().timetable().firstOf(name.author().serial());
+    return nextTimerMs(name.author());
+  }
+
+  public long nextTimerMs(Author contract) {
+    var first = state.space().timetable().firstOf(contract.serial());
     return first == null ? Long.MAX_VALUE : first.dueMs();
   }
 

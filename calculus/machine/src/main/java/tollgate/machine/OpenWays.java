@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
-import tollgate.kernel.Shape;
 import tollgate.machine.flow.Outlets.Reach;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Port;
@@ -21,7 +20,7 @@ import tollgate.machine.value.Value;
  * found.
  */
 final class OpenWays {
-  private static final int VISITS_MAX = 256;
+  static final int VISITS_MAX = 256;
 
   private final State state;
   private final long loadTicksMax;
@@ -36,15 +35,18 @@ final class OpenWays {
 
   boolean leadToDeadlines(List<Header.Open> opens) {
     for (due.addAll(opens); !due.isEmpty(); ) {
-      Header.Open open = due.remove();
-      for (Shape shape : open.type().shapes()) {
-        Port.Id port = Port.Id.of(Value.of(open.name()), shape.arity());
+      for (Port.Id port : portsOf(due.remove())) {
         if (givesUp() || state.space().channel(port).anyWaiting(this::leadsToDeadlines)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  static List<Port.Id> portsOf(Header.Open open) {
+    Value name = Value.of(open.name());
+    return open.type().shapes().stream().map(it -> Port.Id.of(name, it.arity())).toList();
   }
 
   private boolean leadsToDeadlines(Continuation listener) {

@@ -54,6 +54,7 @@ final class CutRun {
   private final DirectCalls direct;
   private final Reservations room;
   private final Receipts writer;
+  private final Deadlines deadlines;
 
   private final List<Dropped> dropped = new ArrayList<>();
   private final Map<Hash, Candidate> started;
@@ -81,6 +82,7 @@ final class CutRun {
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
     this.room = new Reservations(books, pricing, direct, Candidate::id, cut.height(), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs(), direct, books.rules().edition());
+    this.deadlines = new Deadlines(books, pricing.imports());
     this.started = HashMap.newHashMap(entries);
   }
 
@@ -164,7 +166,6 @@ final class CutRun {
       plain.add(mail.deployment());
       posted.put(mail.deployment().id(), mail);
     }
-    Deadlines deadlines = new Deadlines(books, pricing.imports());
     int[] positions = new int[plain.size() + accepted + 1];
     for (int position = 0; position < end; position++) {
       Candidate candidate = order.get(position);
@@ -272,7 +273,7 @@ final class CutRun {
           .queue()
           .add(
               call,
-              Deadlines.reachedBy(call.intent(), books.services()),
+              deadlines.reachedBy(call),
               new FinalQueue.Arrival(origin.lane(), cut.height(), cut.timeMs(), notRun.size()),
               isBlocked);
       if (!isBlocked) {

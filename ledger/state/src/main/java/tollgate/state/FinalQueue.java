@@ -14,7 +14,6 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
@@ -52,7 +51,7 @@ final class FinalQueue {
   /**
    * All that is in memory of one that waits. A payer has one place in each of a lane's rounds.
    *
-   * @param reached the services behind its imports, as they were when it came
+   * @param reached the keys of what it leads to beyond its imports, as that was when it came
    * @param holds the keys of its {@link Deadlines}. It loses them for good once it is blocked,
    *     since anyone can be that for nothing
    */
@@ -97,6 +96,10 @@ final class FinalQueue {
   long heldSinceMs(Hash key) {
     NavigableSet<Place> holders = byHold.get(key);
     return holders == null ? Long.MAX_VALUE : holders.first().arrival().timeMs();
+  }
+
+  boolean reachesBeyondImports(Hash id) {
+    return !Objects.requireNonNull(byId.get(id)).reached().isEmpty();
   }
 
   boolean isFullFor(Hash payer) {
@@ -191,7 +194,7 @@ final class FinalQueue {
     Arrival arrival =
         new Arrival(
             in.natUpTo(Integer.MAX_VALUE), in.nat(), in.nat(), in.natUpTo(Integer.MAX_VALUE));
-    List<Hash> reached = in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash);
+    List<Hash> reached = in.list(Deadlines.REACHED_MAX, Decoder::hash);
     programs.addUser(intent.program());
     list(placeOf(intent, Parties.of(intent).payer(), reached, arrival, in.nat(), in.bool()));
   }

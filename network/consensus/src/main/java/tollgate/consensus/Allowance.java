@@ -27,7 +27,7 @@ import java.util.Map;
  * missed nothing, and the queue after the cut is at most two pools. If not, it counted at most two
  * pools of blocks above h. A quorum had run h by then, so some honest voter of the cut had. That
  * one counted at most two pools in the queue at h or later. So the queue is at most four pools,
- * beside what came from the ledger and not in blocks: programs from its table, and up to 16 ids for
+ * beside what came from the ledger and not in blocks: programs from its table, and up to 48 ids for
  * each call.
  */
 final class Allowance {
