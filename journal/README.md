@@ -100,6 +100,7 @@
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
 - [Leaps: catching up by certified changes](leaps.md)
+- [Coming back: fewer bytes, and sooner compiled](coming-back.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
 - [Coming back under load](returning.md)
 - [One fetcher](one-fetcher.md)

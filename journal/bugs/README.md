@@ -66,6 +66,8 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A validator called a deployment `unknown` while it was still fetching its receipt](skipped-intent-is-denied.md) | none | [`LeapsTest.whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
+| [A follower that was behind took its sources of 0.7.0 for failing](old-source-refuses-a-leap.md) | none | [`SourceLinksTest`](../../network/node/src/test/java/tollgate/node/SourceLinksTest.java) |
 | [A read within 2 ms of a drift was answered from the drifted state](read-right-behind-a-drift.md) | none | [`FailingReadsTest.aReadRightBehindADriftIsNotAnsweredFromIt`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [An import's answer with a stack and a member was not tested, or did not compile](answers-with-stacks-and-members.md) | none | [`GeneratedSourcesTest`](../../calculus/soundness/src/test/java/tollgate/soundness/services/GeneratedSourcesTest.java) |
 | [The command refused an account's owner as the payer of its call](owner-cannot-sponsor.md) | none | [`AccountsTest.anOwnerPaysForItsAccountsCallAndGivesNoMore`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |

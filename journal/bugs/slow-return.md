@@ -37,3 +37,6 @@ On four validators of one core at 80% of the limit (`load/return-at-80-percent`)
 [Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.
 
 **Seen before 0.8.0.** A model tester wiped one of four validators at about three quarters of their limit, on five shared cores. It was ready after 59 s in one run, and 90 s in another.
+
+**Since then** [a return fetches less, and compiles sooner](../coming-back.md). On four validators of one core at 6,400 a second, a wiped one served after 42 s, where it had taken 51. A second model tester saw returns take 17 to 43 s, on shared cores at 2,400 a second. The run of 90 s was not repeated.
+On 300 real validators at 10,000 a second, 74 of 75 served within 60 s, and one took 171. So it stays open for machines that can only just keep up.

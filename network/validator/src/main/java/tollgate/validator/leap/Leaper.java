@@ -105,8 +105,20 @@ public final class Leaper {
     boolean isNear =
         progress.hasLeaptLately()
             && progress.networkHeight() - patient.executedHeight() < SNAPSHOT_GAP_HEIGHTS;
+    long patienceMicros = isLongLeapUnderWay() ? 2 * GAIN_MICROS : GAIN_MICROS;
     return patient.mayLeap()
-        && (isNear || (!servers.haveFailed() && loop.nowMicros() - gainedMicros < GAIN_MICROS));
+        && (isNear || (!servers.haveFailed() && loop.nowMicros() - gainedMicros < patienceMicros));
+  }
+
+  /**
+   * It is worth waiting for, since even to ask for a snapshot makes many peers copy their state.
+   */
+  private boolean isLongLeapUnderWay() {
+    LeapFetch next = making != null ? making : fetches.peekFirst();
+    long height = patient.executedHeight();
+    return next != null
+        && next.hasRoute()
+        && next.route().toHeight() - height > (progress.networkHeight() - height) / 8;
   }
 
   public void tick() {

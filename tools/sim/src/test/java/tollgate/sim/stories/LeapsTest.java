@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,29 @@ final class LeapsTest {
     assertThat(rig.count(3, Count.CUTS)).isZero();
     assertThat(rig.at(3).executedHeight()).isGreaterThan(height - NEAR_HEIGHTS);
     assertIsBack();
+  }
+
+  @Test
+  void noSnapshotIsAskedForWhileALongLeapIsUnderWay() {
+    List<Message> asks = new ArrayList<>();
+    rig.lie(
+        3,
+        said -> {
+          if (said instanceof Message.Offers offers && offers.asks()) {
+            asks.add(said);
+          }
+          return said;
+        });
+    stayAway(70);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    rig.member(3)
+        .loop()
+        .setJobMicros(by -> by == Worker.CHECK && isFirst.getAndSet(false) ? 16 * SECOND : 1_000);
+    rig.payFor(15);
+    assertThat(rig.count(3, Count.LEAPS)).isZero();
+
+    assertIsBack();
+    assertThat(asks).isEmpty();
   }
 
   @Test
