@@ -59,11 +59,11 @@ Four validators of one core at 6,400 a second, each one run. Only the runs of th
 
 | Seconds until it serves | Before | With the first four changes | With all |
 |---|---|---|---|
-| After 30 s away. The target is 30 | 43, 28 | 44 |  |
+| After 30 s away. The target is 30 | 43, 28 | 44 | **31.9**, by the acceptance case, with a clean audit |
 | Wiped. The promise is 60 | 51 | 42 | |
 | After 30 s away, while 24,000 a second are offered. The target is 60 | | | 36, 32 |
 
-In those two overloads the test suite shared the cores at a low priority. The generator of the second ran up to 36 s late, but one door still got 8,700 to 11,500 submissions a second, and its audit was clean. Neither validator was `ready` within the minute, since old receipts yield to cuts.
+In the last column the test suite shared the cores at a low priority. The generator of the second overload ran up to 36 s late, but one door still got 8,700 to 11,500 submissions a second, and its audit was clean. The one that was watched for a minute was not `ready` by then, since old receipts yield to cuts.
 
 **On 300 real validators the target is missed.** A region came back after 30 s at a full 10,000 a second, and served after 45 s at the median. One of the 75 took 171 s, and the others 27 to 59. The earlier 35 s were at about 7,500 a second on quicker hosts, so we cannot say whether it is better or worse there.
 Each fetched about 105 MB, in leaps of up to 30 MB that took 3 to 5 s to come, and voted after about 25 s. The rest was compiling, on hosts that were 6 to 17% idle once they kept up.
@@ -71,7 +71,7 @@ Each fetched about 105 MB, in leaps of up to 30 MB that took 3 to 5 s to come, a
 Thirteen of them gave up leaps for a snapshot after 10 s, some with a long leap on its way. To ask for one makes many peers pin their state and copy it: in those ten seconds the survivors' collectors took 15 to 18% of a core in place of 6, whether they had merged anything or not.
 A long leap that is under way now gets 10 s more. That has been tried only in the simulator.
 
-**What is left is the compilers:** 9 to 10 s of CPU, and the slow running that feeds them, on a core that has a quarter to spare. Java 25 cannot keep machine code in its cache.
+**The 30 s are still missed. What is left is the compilers:** 9 to 10 s of CPU, and the slow running that feeds them, on a core that has a quarter to spare. Java 25 cannot keep machine code in its cache.
 
 ## A start at full size
 
