@@ -180,12 +180,15 @@ final class Bloat {
     return fresh(free, shape, new Proc.Par(nCopies(n, use)));
   }
 
-  /** Sends whose every term is a product, from a hand with as many measures as it may have. */
+  /**
+   * Sends whose every term is a product, from a hand with as many measures as it may have. They
+   * answer the caller, since the merge refuses so much work ahead of a send to a stranger.
+   */
   static Proc productTolls(int n) {
     Shape use = products(1);
     Proc send =
         new Proc.Send(
-            NONE, NIL, use, IntStream.range(0, use.arity()).mapToObj(Terms::slot).toList());
+            NONE, slot(0), use, IntStream.range(0, use.arity()).mapToObj(Terms::slot).toList());
     List<Pattern> fields = IntStream.range(0, use.arity()).mapToObj(Terms::binder).toList();
     return Terms.contract(
         new Proc.Bind(NIL, products(n + 2L), fields, false),
