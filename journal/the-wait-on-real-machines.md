@@ -12,7 +12,7 @@ Each row has all above it. Times are in ms. A stage is the median validator's me
 | | p50 of each round | p50, p99 of all three | Lane | Run | Certify | CPU, % | Kept |
 |---|---|---|---|---|---|---|---|
 | Before | 695, 675, 625 | 665, 1,170 | 14 | 55 | 146 | 110 | |
-| A door closes at 200 ms behind | 720, 680, 655 | 685, 1,050 | 19 | 63 | 154 | 116 | yes |
+| A door closes at 200 ms behind | 720, 680, 655 | 685, 1,050 | 19 | 63 | 154 | 116 | in part |
 | Busy lanes' blocks sooner, and early sums of results | 665, 620, 615 | 630, 960 | 12 | 60 | 117 | 114 | yes |
 | Checks and history at nice 5 | 650, 605, 575 | **610, 900** | 11 | 54 | 117 | 114 | yes |
 | A pace that slows only from 70% busy | 665, 615, 600 | 625, 960 | 10 | 59 | 122 | 119 | no |
@@ -30,8 +30,16 @@ It is only for large cuts: small ones end together, so there it would only cost 
 **Priorities.** The thread that runs cuts waited for a core over half as long as it ran. A block's check has the 200 ms of its ordering to spare, and history is written after the answer. Giving way took 15 to 40 ms off the median in each round.
 [An earlier try](jvm-options.md#thread-priorities) on one core had shown nothing, so one core is left as it was.
 
-**Doors.** A validator took deployments until it was 750 ms behind a quorum. Then it said `busy`, so its clients came straight back, and after two such answers they were retries, who wait for room. Now it says `behind` from 200 ms, and clients stay away for up to a second.
+**Doors.** A validator took deployments until it was 750 ms behind a quorum. Then it said `busy`, so its clients came straight back, and after two such answers they were retries, who wait for room. In the trial it said `behind` from 200 ms, so that clients stay away for up to a second.
 The p99 fell by 140, 160 and 10 ms in the three rounds. The median gained nothing.
+**Only the new answer was kept, and the limit is 750 ms again.** A door's own questions queue with the cuts, so a slow ledger put a door over 200 ms behind, and `RunningHandoverTest` holds that it stays open then.
+The run on 300 below still had 200 ms, and turned away 25 submissions a second of 10,000 for it. The answer alone was not measured.
+
+## On 300 real validators
+
+One run of five minutes, with all that was kept, and clean audits. **The target of 550/800 is missed:** the wait was 635/985, and none of 3 million went unserved. It was about 40 ms at the door, 25 in the lane, 380 in ordering, 90 in running and 131 in certifying.
+The median host had 1% stolen and a quarter idle. Its `execute` took 40% of a core, where that of [the run before](full-load-faults-on-real-machines.md#the-second-round-of-runs) took 34, so the two do not compare. The best ten seconds had 575/780.
+What is left is mostly the time that a cut takes to run. It counts at the door, which asks the ledger between cuts, then in the run, and again in the pace, which was 12 cuts a second.
 
 ## In the simulator
 
@@ -49,6 +57,24 @@ The p99 fell by 140, 160 and 10 ms in the three rounds. The median gained nothin
 | The collector's pauses 1.5% of the time, not 4% | 575/755 | 536/695 | |
 
 The simulator was wrong twice. It put the pace first, which on real hosts cost 5% of a core and gained nothing. And it saw a quarter of what early sums gain, since its members run cuts too evenly.
+
+| As built, at 10,000 a second on two cores; one run each | |
+|---|---|
+| 300 validators | 550/752 |
+| The same while a third pass on no blocks, on two seeds | 603/1,395 and 648/905. All is carried |
+| 1,000 validators, before early sums | 661/922 |
+
+## Other rows, on too few cores
+
+These ran on six cores of a busy machine, with their generators. Each is one run, with a clean audit.
+
+| | Result |
+|---|---|
+| 4 of one core, offered 19,500 plain a second for 60 s | 4,952 carried, or 0.76 of the 6,500 aimed at. The usual wait was back in the fourth second. The generator was 238 ms late |
+| The same at 833, beside a hostile flood | The worst second's p99 was 1,635. But only 37% of the 10,000 a second were sent |
+| 4 that share the cores, from 1,800 services a second to 6,000 at once | 412/562 over the next 25 s |
+| The same from 3,000 to 10,000, which is more than those cores carry | 4,508/26,840, with a late generator. It says nothing of a surge within the limit |
+| 12 that share the cores, at 833 plain a second | 524/778, and 0.7.0 after it 466/662. Both were short of CPU, and the machine's other load changed between them. So "no worse" is not shown. Sixteen do not fit |
 
 ## What else failed
 

@@ -154,7 +154,7 @@ public final class Door {
     if (lane.isPending(submission.deployment().id())) {
       return Optional.empty();
     }
-    if (lag.isLong(executor.executedHeight(), loop.nowMicros(), lane.isMember())) {
+    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
       return Optional.of(Denial.LAGGING);
     }
     if (lane.isUnheard()) {

@@ -2,15 +2,14 @@ package tollgate.validator.door;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import tollgate.validator.leap.Progress;
 
 /**
  * Whether a quorum is well ahead of this validator, whose clients are then better off elsewhere. A
  * quorum is never ahead of itself, so this cannot close every door.
  */
 final class Lag {
-  /** A follower runs only what is certified, and its clients may know no other door. */
-  static final long FOLLOWERS_MICROS_MAX = 750_000;
+  /** Far more than a collection takes, and less than clients wait before they send a copy. */
+  static final long MICROS_MAX = 750_000;
 
   private static final int REMEMBERED_MAX = 1024;
 
@@ -26,11 +25,9 @@ final class Lag {
     }
   }
 
-  /** Whatever a member lags is added to its clients' waits, and another door is a moment away. */
-  boolean isLong(long executedHeight, long nowMicros, boolean isMember) {
+  boolean isLong(long executedHeight, long nowMicros) {
     forgetUpTo(executedHeight);
-    long microsMax = isMember ? Progress.LEVEL_MICROS : FOLLOWERS_MICROS_MAX;
-    return !ahead.isEmpty() && nowMicros - ahead.element().atMicros() > microsMax;
+    return !ahead.isEmpty() && nowMicros - ahead.element().atMicros() > MICROS_MAX;
   }
 
   private void forgetUpTo(long height) {

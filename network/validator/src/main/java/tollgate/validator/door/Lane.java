@@ -260,10 +260,6 @@ public final class Lane {
     return mempool.size() > 0 && passedOver.isLong();
   }
 
-  boolean isMember() {
-    return place.isMember();
-  }
-
   Mempool mempool() {
     return mempool;
   }

@@ -166,16 +166,15 @@ class BacklogTest {
     assertThat(lane.isLong()).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({"true, 200000", "false, 750000"})
-  void aValidatorLagsWhileAnOldCertificateIsAheadOfIt(boolean isMember, long micros) {
+  @Test
+  void aValidatorLagsWhileAnOldCertificateIsAheadOfIt() {
     Lag lag = new Lag();
     lag.onHeard(5, 3, 0);
     lag.onHeard(6, 3, SECOND);
-    assertThat(lag.isLong(4, micros, isMember)).isFalse();
-    assertThat(lag.isLong(4, micros + 1, isMember)).isTrue();
-    assertThat(lag.isLong(5, SECOND + micros, isMember)).isFalse();
-    assertThat(lag.isLong(5, SECOND + micros + 1, isMember)).isTrue();
-    assertThat(lag.isLong(6, 60 * SECOND, isMember)).isFalse();
+    assertThat(lag.isLong(4, Lag.MICROS_MAX)).isFalse();
+    assertThat(lag.isLong(4, Lag.MICROS_MAX + 1)).isTrue();
+    assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX)).isFalse();
+    assertThat(lag.isLong(5, SECOND + Lag.MICROS_MAX + 1)).isTrue();
+    assertThat(lag.isLong(6, 60 * SECOND)).isFalse();
   }
 }
