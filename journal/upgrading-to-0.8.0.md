@@ -22,10 +22,12 @@ Four validators of 0.7.0 with 400,000 purses, a follower and an archive take two
 | `27cce010` | 3,000, with the regions' delays | All six are killed | 439,374 | 239,377 of 600,000 | Clean |
 | `27cce010` | 2,200 | A validator and both followers are killed, and then another validator is wiped | 654,182 | 0 of 594,000 | Clean |
 | `732b7f99` | 2,200 | All six are killed | 432,618 | 6,466 of 396,000, all in the load that spanned the switch | Clean |
+| `243b3edc` | 2,200 | All six are killed | 447,693 | 0 of 396,000 | Clean |
 
 The first run was far past what its share of the cores could carry. Its load ended before the switch, its kill in the first start came too early, and its Java reader did not compile.
 In the second, the TypeScript client made 850 payments and heard each once, and the Java feed counted every receipt. One of 64 commands failed: it asked only the follower, while that was restarting.
 In the third, that client made and heard 775, no command failed, and all validators were ready 33 s after the kill. The feed of 0.7.0 also read 576 `running` receipts.
+From the second run on, loads of 60 or 90 s followed each other, with a pause as each ended and the next began. The fourth run's waits show no outage, so its switch and kill fell in such a pause. Only the third surely had them under load.
 
 **One flaw.** A follower of 0.8.0 that has fallen behind asks its sources for changes. Those of 0.7.0 answer 400, so it logs that each has failed, and leaves it alone for a quarter of a second. It still caught up in 9 s. That has since been mended.
 
