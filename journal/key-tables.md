@@ -11,6 +11,8 @@ Counters put around `Signatures.verify` in real validators showed three causes:
 Except where stated, figures are a thread's CPU time on a shared AMD EPYC (Zen 5), with a load average of 20 to 160 on 32 cores.
 Unchanged code varied by up to a half, so trust only the large differences.
 
+Since 0.8.0 a table has five teeth, and a validator with ample room keeps one from the first valid signature: [the figures](cost-of-0.8.0.md#what-each-other-change-gains).
+
 ## The design
 
 Every verification in vectors goes through a signed comb of four teeth (`Comb`). Making a key's table and using it once costs about what the

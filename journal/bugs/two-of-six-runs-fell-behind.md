@@ -11,4 +11,4 @@
 **Cause.** Unknown. In those two runs alone the virtual machine waited 20 s or more for its host's cores, against at most 4 s. That may be the cause, or an effect of the overload.
 The runs that passed took the same CPU as 0.6.0's, about 82% of the core, and [0.6.0 has failed so before](fresh-machine-slow-runs.md). But a fix may have made a short stall harder to recover from: doors now close after a pause of 0.8 s, and trust no claim to be retrying.
 
-**Tried.** Nothing. The runs kept no logs.
+**Tried.** Those runs kept no logs. In later ones that fell behind, [the optimising compiler took a sixth of the full core](../cost-of-0.8.0.md#the-second-state-is-the-compilers). It now takes half of that.
