@@ -74,7 +74,7 @@ These ran on six cores of a busy machine, with their generators. Each is one run
 | The same at 833, beside a hostile flood | The worst second's p99 was 1,635. But only 37% of the 10,000 a second were sent |
 | 4 that share the cores, from 1,800 services a second to 6,000 at once | 412/562 over the next 25 s |
 | The same from 3,000 to 10,000, which is more than those cores carry | 4,508/26,840, with a late generator. It says nothing of a surge within the limit |
-| 12 that share the cores, at 833 plain a second | 524/778, and 0.7.0 after it 466/662. Both were short of CPU, and the machine's other load changed between them. So "no worse" is not shown. Sixteen do not fit |
+| 12 that share the cores, at 833 plain a second | 524/778 and 700/1,235, with 0.7.0 between them at 466/662 and 539/1,015. All were short of CPU, and another network shared the cores in the last run. **This release was worse in both pairs,** for no known reason, so "no worse" is not shown. Sixteen do not fit |
 
 ## What else failed
 
