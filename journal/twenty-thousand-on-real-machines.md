@@ -30,3 +30,9 @@ None of 3 million deployments was unserved. An audit of one generator's record a
     140  19872      0    650    990  253 19/21 198/305 64/89 3/51
     150  20154      0    685   1065  254 19/22 207/300 67/87 2/55
     160  19982      0    650    945  259 19/25 208/304 61/91 2/61
+
+## A second run, and a question
+
+The same layout ran `459dc185`, and did much worse: **83,158 of 2.4 million were unserved, and the p50 was 1,350 ms.** All twelve audits were clean, and no generator was late. `execute` took 70% of a core at the median, and a quarter of the validators kept up only by leaps.
+
+These hosts had no AVX-512, and checked one signature in 56 µs, where others that day took 40 to 50. We have no such figure for the first run's. So is it the hosts, or the changes since? Only the same machines can tell, and the cost of a deployment does not need 300 of them. Two networks of 24 will share 24 machines at the same time, with four cores for each validator.
