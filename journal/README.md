@@ -91,6 +91,7 @@
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
+- [The figures that release 0.7.0 published](summary-of-0.7.0.md)
 - [A power cut at full load, on real machines](power-cut-on-real-machines.md)
 - [A forecast that resembles real machines, and what it chose](forecast-on-real-machines.md)
 - [The wait at 10,000 a second, change by change](the-wait-on-real-machines.md)

@@ -44,7 +44,7 @@ Seconds until it served, against the build beside it.
 
 | Idea | Result |
 |---|---|
-| While cold and losing ground, leap only when 5 s behind | 36 against 38, 47 against 42, 29 against 32, 30 against 30. It halves the leaps, and runs more cuts in slow code |
+| While cold and losing ground, leap only when 5 s behind (`5f5521db`) | 36 against 38, 47 against 42, 29 against 32, 30 against 30. It halves the leaps, and runs more cuts in slow code |
 | Lower the one compiler thread after 20,000 deployments | Not back in 60 s, against 42: the vectors were never compiled |
 | Six compiler threads | 33 against 37, but its door closed again until 43 |
 | Compile the vectors' code in the foreground | 24 against 26, once. A later recompilation would stop the checks |

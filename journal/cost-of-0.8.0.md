@@ -129,3 +129,16 @@ With all of `--beside mix` and one hot service, no new hot spot showed. That net
 A call is still **four times its roofline**, and 10,000 a second needs about 90 µs. The floors are for a quicker processor than this one, and that of votes is for 7,000 a second. No stage is over a seventh of a call.
 
 Trimming methods has run out: what the profile charges to one is mostly a wait for memory, which moves to the next reader. The stages furthest from their floors all walk a deployment's 45 objects, long after another thread made them. What remains untried is to keep a checked block in flat arrays, and to have the ledger read it so.
+
+## The release beside 0.7.0
+
+The first table's runs again, in turn on a machine that ran nothing else. None left any unserved.
+
+| 8,000 service calls a second on one core, for 30 s | Release 0.7.0 | `024fbd01` |
+|---|---|---|
+| CPU for a deployment, in µs | 106, 121, 110 | 109, 105, 102 |
+| p50, in ms | 479, 873, 614 | 523, 477, 440 |
+| p99, in ms | 670, 15,072, 1,027 | 878, 814, 593 |
+| Passed | One of three | All three |
+
+So services are no longer dearer than in 0.7.0. The median is 5% lower, which is less than the spread of either. Plain contracts were not compared so.

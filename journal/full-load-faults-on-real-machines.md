@@ -138,3 +138,94 @@ The silence is gone, and **the other targets are missed.** With 201 left, a cert
     180  11347      0    760   1260  195 11/44 124/180 37/51 2/38
     190  10062      0    650    990  207 13/19 116/165 35/47 2/37
     200   9975      0    655    935  219 12/14 117/157 36/46 2/34
+
+## The release
+
+The questions are the first three again, and two rows that had not been run: five minutes with no fault, and the loss of one region alone.
+
+Two networks of `459dc185` ran in turn on the same 84 machines, with the same layout, for 209 core-hours. These hosts had no AVX-512. 1% was stolen from the median one, and up to 64% from the worst. No run of 0.7.0 stood beside them.
+**All 16 audits were clean,** one for each generator's record, and no generator was late. After the second run about 73 validators were still fetching old receipts, and could not be asked.
+
+| | `459dc185` | Target |
+|---|---|---|
+| No fault for five minutes: unserved of 3 million; p50, p99 | 0; 635, 985. Asia had 670, 1,060 | 0; 550, 800 |
+| Terms ended by objections in those | 0 | 0 |
+| The collector's pauses on about 40 validators: median, p99 | 39, 150 | 30, 80 |
+| us-east is killed from second 60 to 90: unserved; p50, p99 | 0; 880, 1,290. Its own users had 955, 1,370 | 0; 1,300 |
+| It returns: unserved; the worst ten seconds' p99; the median to serve, the last | 0; 3,515; 45 s, 171 s | |
+| 99 are killed from second 160 to 200: unserved; the longest silence | 66,827 of 400,000; 0.95 s | 0; 5 s |
+| Carried meanwhile, in each ten seconds | 5,656, 8,172, 9,319, 8,869 | 10,000 |
+| They return: the worst ten seconds; the median to serve, the last | 7,186; 45 s, 66 s | 9,500; 20 s, 45 s |
+
+The region's loss meets its target, narrowly. **The rest are missed.** With 201 left, the slowest survivor's host was 10% idle and had 11 cuts waiting: a cut took it 109 ms, and the median survivor 61. One term was ended by an objection, during the second return.
+
+Three changes came after these runs. A door closes at 750 ms behind again, [where these had 200](the-wait-on-real-machines.md). A returning validator [waits for a long leap](coming-back.md) before it asks for a snapshot. And queued calls hold more deadlines.
+
+The last five columns are the mean times at the door, in the lane, in ordering, in running and in certifying. With no fault:
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal% door lane order run certify
+      0   1582      0   510  1065  300 18/18 106/147 17/26 3/31 19 6 362 19 160
+     10   4018      0   710  1590  299 16/17 133/165 26/35 2/26 47 21 461 63 167
+     20   6318      0   850  1425  292 9/11 136/173 34/47 2/33 61 24 500 174 158
+     30   8450      0   675  1070  295 11/12 132/171 36/50 1/26 47 25 409 106 138
+     40   9924      0   700  1080  293 10/11 134/168 40/54 1/30 51 24 412 134 132
+     50   9999      0   770  1185  279 10/11 142/176 46/59 1/42 72 26 420 192 145
+     60  10008      0   705  1065  282 10/12 135/167 41/55 1/16 54 24 411 151 132
+     70  10059      0   670  1030  287 10/12 133/167 40/53 1/35 50 25 399 101 132
+     80   9940      0   705  1125  287 11/11 136/167 45/56 1/47 58 26 404 113 136
+     90   9975      0   705  1065  287 10/11 138/170 40/56 1/42 57 25 408 131 137
+    100  10090      0   665   995  287 11/12 133/167 39/53 1/35 48 25 397 112 133
+    110   9982      0   650   930  288 11/12 131/162 40/52 1/27 45 24 389 107 131
+    120  10022      0   685   975  287 10/11 135/172 43/58 1/30 57 26 396 132 130
+    130   9949      0   625   860  287 12/13 128/163 39/54 0/37 39 25 382 107 130
+    140  10060      0   630   895  290 11/12 130/161 39/52 1/38 43 25 384 88 127
+    150   9843      0   655  1010  291 11/12 131/164 42/58 1/38 52 25 386 99 131
+    160  10177      0   660  1090  290 11/12 134/172 42/58 0/33 52 26 402 122 132
+    170   9990      0   595   805  291 13/14 125/166 39/56 0/39 34 25 369 76 128
+    180  10009      0   580   785  291 13/14 125/163 39/55 1/37 31 25 366 73 126
+    190   9939      0   645   880  286 12/13 133/165 43/58 1/63 42 25 386 94 132
+    200  10037      0   655   880  284 11/11 132/171 41/57 0/62 42 25 395 96 134
+    210   9993      0   610   825  284 12/13 127/176 38/56 0/61 34 24 380 77 131
+    220   9979      0   620   910  285 13/13 128/165 38/56 0/63 38 24 380 84 133
+    230  10015      0   645  1000  285 12/13 129/165 40/55 1/64 45 24 390 106 132
+    240  10002      0   635   955  285 12/13 128/165 40/54 1/61 43 24 389 89 133
+    250  10025      0   600   825  287 13/14 125/169 38/56 0/56 34 24 372 72 132
+    260   9984      0   610   840  287 13/13 126/178 38/59 1/56 32 24 373 86 135
+    270  10000      0   600   865  288 14/15 127/182 39/60 0/56 33 24 371 78 132
+    280  10068      0   625   890  287 11/12 127/166 41/56 0/62 35 25 379 97 133
+    290   9945      0   575   785  288 14/15 122/162 37/51 0/62 27 24 363 65 131
+    300   9999      0   590   795  290 13/14 128/163 37/53 1/59 31 24 370 60 133
+    310  10007      0   605   800  290 13/14 128/164 38/52 1/62 32 25 377 62 135
+    320   9925      0   630   875  290 12/13 128/163 43/58 1/62 41 25 379 72 132
+    330  10078      0   630   885  290 11/12 126/169 41/54 1/63 40 25 384 85 130
+    340  10036      0   575   780  290 13/14 121/168 37/51 1/56 29 24 370 58 127
+
+With faults:
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal% door lane order run certify
+      0   1607      0   480   880  300 19/19 105/157 17/32 1/41 12 5 340 17 153
+     10   4066      0   610   945  296 17/18 132/172 25/39 2/40 27 17 409 53 160
+     20   6334      0   830  1500  289 10/12 136/175 34/47 1/45 70 24 479 156 161
+     30   8459      0   635   950  288 12/12 132/172 37/51 1/35 35 24 391 105 137
+     40   9879      0   630   905  288 11/12 130/180 39/58 1/35 38 25 384 107 131
+     50  10018      0   645   935  283 11/12 134/178 40/56 1/21 42 25 387 106 129
+     60   9764      0   855  1205  215 10/11 132/178 38/54 0/25 47 20 474 128 212
+     70   9911      0   870  1185  216 10/11 132/180 39/59 0/21 49 20 471 129 224
+     80   9886      0   935  1375  216 10/10 136/184 44/58 1/25 57 21 475 138 257
+     90   9245      0  1645  3515  214 9/10 148/185 39/54 1/31 103 24 571 254 664
+    100  10410      0  1365  1835  213 10/11 140/186 37/57 1/30 76 24 518 226 587
+    110  10143      0  1415  1985  209 10/11 142/188 37/50 1/20 76 23 576 304 552
+    120  10467      0   935  1365  210 10/12 142/192 43/60 1/19 54 23 473 334 274
+    130  10087      0   730   965  217 10/12 134/188 39/59 1/15 38 20 437 229 133
+    140  10088      0   665   895  217 10/12 132/182 39/59 1/13 37 21 407 114 122
+    150   9955     14   655  3280  219 11/12 132/181 41/57 1/17 35 21 400 104 121
+    160   5656  28428  3270   inf  198 7/8 108/167 29/49 0/14 37 32 856 148 1434
+    170   8172  15200  2195   inf  198 8/8 118/170 35/55 0/10 52 33 821 126 967
+    180   9319  10440  1920   inf  198 10/10 123/160 36/50 0/9 49 32 707 117 982
+    190   8869  12759  1805   inf  199 9/9 115/160 35/52 0/15 42 35 640 93 930
+    200   7186  22926  3370   inf  200 7/7 117/165 34/46 1/15 79 30 1009 164 1109
+    210   8939  10660  1560   inf  200 10/10 119/191 31/52 1/31 43 36 552 141 920
+    220   9449   3247  1480   inf  200 10/10 132/188 36/50 1/31 55 32 503 247 684
+    230   9974     15  1305 22575  195 10/11 139/191 38/53 1/47 72 26 502 336 458
+    240   9845      0  1425 13540  197 11/12 144/183 41/56 1/41 77 22 686 409 384
+    250  12164      0   920  2545  194 12/13 147/184 45/60 1/30 66 20 446 359 243

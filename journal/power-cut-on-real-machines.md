@@ -46,3 +46,32 @@ The last five columns are the mean times at the door, in the lane, in ordering, 
     210   1167  70478   inf   inf   62 3/4 113/154 36/58 3/44 226 203 4582 2369 865
     220   3445  13747 21810   inf   74 6/6 132/165 54/68 4/55 116 27 531 831 585
     230   6885      0  1475 26245   75 6/7 128/165 41/57 5/58 97 27 518 474 358
+
+## The release
+
+The same layout ran `18fb7c91`, with **packets of 1,500 bytes and 0.1% lost,** so that it also asks what those cost. The power went at second 115, and all were started 3 s later. The cluster took 34 core-hours.
+
+**No receipt was lost or changed: all eight audits were clean.** One to three validators could not be asked. The silence was 36 s, and the network carried 3,900 a second when the load ended, 30 s after that.
+
+**Before the cut, the target for such packets was missed:** in seconds 50 to 100 the p50 was 1,660 ms, and 19,695 of 500,000 were unserved. Seven generators were late at some point. Hosts stole 7% of the median machine's time, against 3% in the first run, and about half of the worst's.
+`execute` ran as much as then, 37%, but waited longer for a core, and each machine's two cores also served its tunnel. The mean times in running and in certifying were two to three times the first run's. [An earlier build](ordinary-packets-on-real-machines.md) had a p50 of 835 to 1,235 with such packets, on machines of eight cores. No other build ran beside this one, so the share of the packets, the hosts and the changes is not known.
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal% door lane order run certify
+      0   1544      0   640  1205   95 17/17 99/134 16/24 5/54 20 5 451 33 145
+     10   3927      0   915  1835   93 12/12 124/147 21/29 8/52 78 19 574 126 163
+     20   6365      0   915  1950   89 8/10 113/144 28/39 7/66 108 19 538 226 169
+     30   8222      0   870  1670   90 8/8 117/146 33/44 4/63 119 17 478 214 138
+     40   9631      0  1155  2275   85 10/10 122/143 37/45 6/59 145 17 539 344 230
+     50   9077   1394  1600   inf   83 9/10 126/154 40/48 7/54 177 18 550 500 377
+     60   9520   3652  1695   inf   84 10/11 122/145 37/45 8/47 130 18 591 579 489
+     70   9932   3691  1610   inf   84 10/11 124/140 36/44 8/50 141 17 633 482 412
+     80   9544   4150  1685   inf   81 10/11 124/150 38/50 7/58 131 18 548 547 466
+     90   9049   6808  1665   inf   82 9/10 129/151 36/50 7/58 122 18 489 603 497
+    100   9754   6725  1490   inf   86 10/10 124/150 36/48 7/72 122 17 523 486 398
+    110   5157  66297   inf   inf    0 - - - 6/61 0 0 0 0 0
+    120      0  97128   inf   inf    0 0/1 148/156 25/27 9/58 0 0 0 2524 858
+    130      0  90715   inf   inf    0 1/7 139/152 19/33 8/61 0 0 0 5839 2532
+    140      0  84598   inf   inf   65 3/9 78/148 11/38 7/54 94 21 0 5065 4733
+    150   1809  87800   inf   inf   68 3/4 132/156 39/53 7/56 636 111 2954 2331 970
+    160   1766  76050   inf   inf   76 4/5 121/154 55/73 4/54 304 367 3909 2682 684
+    170   3895  16004 23615   inf   77 6/6 123/148 61/73 4/49 120 22 503 633 432

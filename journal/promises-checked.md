@@ -175,3 +175,16 @@ No run showed a loss. Reading the fixes, and trying other inputs of their kinds,
 - [The command refused an owner as its account's payer](bugs/owner-cannot-sponsor.md), and no alert watched the spares.
 
 Of the tests that their fixes' authors had changed, two had become looser: `ServiceAbuseTest` had lost a floor, and the model of services asked the product which `else`s are owed. Both were mended.
+
+### After the last fixes of 0.8.0
+
+Two networks like the first ran at once on `18fb7c91`, for nine minutes, on 21 partly shared cores. Each took 5,000 a second. The limit was roughly 6,000: there the usual second's p99 was 0.7 s but one reached 9.7 s, and 7,000 failed.
+
+| Seed | Rounds | Deployments | Unserved | Longest silence | Worst p99 once finality was due |
+|---|---|---|---|---|---|
+| 1799569713 | `pause`, `minority`, `wipe` | 847,629 | 40 | 2.2 s | 1.4 s |
+| 1799569723 | `slow`, `kill-behind`, `handover`, `kill-leaders` | 847,320 | 0 | 1.2 s | 0.7 s |
+
+**No check broke, of safety or of time. All four audits were clean, and all 26 planted violations tripped.** The audits followed 165 changes of keys. The 40 unserved were due between the end of the ramp and the first fault's start.
+
+Restarted validators served after 12, 28 and 36 s, and were ready after 19, 76 and 65 s. The last two became ready 20 and 5 s after the load had ended, so both runs exited 1. `kill-leaders` came after the handover, so its victim may not have been the leader.

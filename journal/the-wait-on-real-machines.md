@@ -7,7 +7,7 @@ The load was the freight workload's services. All eight audits were clean, and n
 
 ## On 96 real validators
 
-Each row has all above it. Times are in ms. A stage is the median validator's mean.
+The trial build was `b25f1fbb`. Each row has all above it. Times are in ms. A stage is the median validator's mean.
 
 | | p50 of each round | p50, p99 of all three | Lane | Run | Certify | CPU, % | Kept |
 |---|---|---|---|---|---|---|---|

@@ -36,3 +36,34 @@ None of 3 million deployments was unserved. An audit of one generator's record a
 The same layout ran `459dc185`, and did much worse: **83,158 of 2.4 million were unserved, and the p50 was 1,350 ms.** All twelve audits were clean, and no generator was late. `execute` took 70% of a core at the median, and a quarter of the validators kept up only by leaps.
 
 These hosts had no AVX-512, and checked one signature in 56 µs, where others that day took 40 to 50. We have no such figure for the first run's. So is it the hosts, or the changes since? Only the same machines can tell, and the cost of a deployment does not need 300 of them. Two networks of 24 will share 24 machines at the same time, with four cores for each validator.
+
+    sec rcpt/s unserved p50 p99 ready cuts/s cpu% exec% steal% door lane order run certify
+      0   3246      0   565   855  295 18/18 230/326 25/37 2/51 19 13 382 42 156
+     10   7687      0   765  1770  286 13/14 244/360 39/58 3/48 53 22 445 119 160
+     20  12943      0   905  1825  279 12/12 257/339 56/70 2/58 88 19 451 302 235
+     30  16455      0   765  1360  271 15/17 241/305 67/77 2/52 67 17 387 208 168
+     40  18672     92  1275  2285  248 18/19 255/319 70/80 2/54 80 12 435 396 375
+     50  17852  13118  1665   inf  235 17/19 268/333 68/78 1/54 88 13 442 541 593
+     60  19229  11702  1395   inf  233 18/21 262/319 68/84 1/57 67 13 426 458 512
+     70  18124  12160  1545   inf  228 17/19 260/319 67/81 1/56 86 13 449 505 524
+     80  19373   8744  1420   inf  230 18/20 255/314 71/83 2/50 86 13 439 442 474
+     90  18694   9923  1470   inf  229 18/19 250/308 69/81 2/54 85 13 434 481 506
+    100  19377   8374  1420   inf  226 18/20 256/314 71/85 2/54 87 12 439 446 451
+    110  19191   9223  1470   inf  222 18/20 251/311 71/84 1/50 87 13 428 469 511
+    120  19913   6761  1180   inf  224 19/21 253/310 70/88 1/54 76 14 425 377 363
+    130  18500   3019  1230   inf  226 17/19 259/320 70/83 1/51 91 14 431 409 339
+    140  20455    134  1020 22480  226 19/21 247/321 71/85 2/51 72 14 420 345 297
+    150  20609      0  1100  9040  230 19/21 245/315 72/89 2/54 85 13 437 366 295
+    160  21401      0   940  1760  231 18/20 251/323 71/89 1/51 81 13 432 323 233
+
+### It was the hosts, as far as 24 can show
+
+| Side by side, for 70 s | Before the changes, `27cce010` | After, `18fb7c91` |
+|---|---|---|
+| Unserved of 1.4 million; p50, p99 | 0; 645, 980 | 0; 610, 860 |
+| Share of a core: `execute`, the loop, assistants, checks | 61, 42, 31, 21 | 62, 41, 30, 19 |
+| The compiler, history, the collector | 9, 15, 10 | 15, 12, 8 |
+| Validators that leapt | 5 | 5 |
+
+These hosts had AVX-512. Fifteen audits of each network were clean, and the sixteenth did not end in its 100 s. So the changes cost nothing at this rate, and shorten the wait. This does not rule out a cost that grows with the committee, or one of the door's 200 ms, which the run on 300 had and this one did not.
+**20,000 a second needs quick cores:** with `execute` at two-thirds of a core on the median validator, slower hosts leave a quarter of the committee behind. The two clusters took 228 core-hours.
