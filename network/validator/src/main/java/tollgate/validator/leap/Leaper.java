@@ -177,7 +177,7 @@ public final class Leaper {
 
   private boolean isWanted(long height) {
     return patient.mayLeap()
-        && (progress.isOverdue(height) || (!isBusy() && patient.isFarBehind()));
+        && ((progress.isOverdue(height) && !progress.isWarmingUp(height)) || (!isBusy() && patient.isFarBehind()));
   }
 
   private boolean isBusy() {
@@ -307,7 +307,7 @@ public final class Leaper {
     }
     metrics.count(Count.LEAPS);
     metrics.count(Count.LEAP_BYTES, whole.route().changesBytes());
-    progress.onLanded();
+    progress.onLanded(height);
     servers.forgetFailures();
     metrics.count(Count.LEAP_FETCH_MILLIS, whole.tookMicros() / 1000);
     movedMicros = loop.nowMicros();

@@ -33,10 +33,18 @@ public final class Progress {
 
   private static final long REST_MICROS_MAX = 20_000_000;
 
+  /**
+   * A leap every other second would take a third of a core from the compilers, and leave it no
+   * quicker. So until it has first kept up, it may fall this far behind while it loses ground.
+   */
+  private static final long COLD_OVERDUE_MICROS = 5_000_000;
+
   private final Loop loop;
 
-  /** The greatest certified height that we knew of, from each time on. */
-  private final NavigableMap<Long, Long> heightByMicros = new TreeMap<>();
+  /** The greatest certified height that we knew of, and our own. */
+  private record Heights(long network, long executed) {}
+
+  private final NavigableMap<Long, Heights> heightByMicros = new TreeMap<>();
 
   private long leaptMicros;
   private long trailingSinceMicros;
@@ -44,6 +52,8 @@ public final class Progress {
   private boolean isTrailing;
   private boolean isOnTrial;
   private boolean keepsLeaping;
+  private boolean hasKeptUp;
+  private boolean hasLandedInTime;
   private long landedMicros = Long.MIN_VALUE;
 
   public Progress(Loop loop) {
@@ -57,14 +67,15 @@ public final class Progress {
 
   public void tick(long networkHeight, long executedHeight) {
     long now = loop.nowMicros();
-    heightByMicros.put(now, networkHeight);
-    Long needed = heightByMicros.floorKey(now - OVERDUE_MICROS);
+    heightByMicros.put(now, new Heights(networkHeight, executedHeight));
+    Long needed = heightByMicros.floorKey(now - COLD_OVERDUE_MICROS);
     if (needed != null) {
       heightByMicros.headMap(needed).clear();
     }
     isTrailing &=
         executedHeight < heightKnownFor(CLOSE_MICROS)
             || now - leaptMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
+    hasKeptUp |= heightKnownFor(OVERDUE_MICROS) > 0 && isLevel(executedHeight);
   }
 
   /** Whether it is level with the quorum, so that work which can wait holds no one up. */
@@ -75,6 +86,17 @@ public final class Progress {
   /** Whether one who is at this height should leap. */
   boolean isOverdue(long height) {
     return height < heightKnownFor(OVERDUE_MICROS);
+  }
+
+  /** Whether it had better run on, though it is overdue. */
+  boolean isWarmingUp(long height) {
+    Heights before = heightsAgo(OVERDUE_MICROS);
+    return !hasKeptUp
+        && hasLandedInTime
+        && loop.nowMicros() - trailingSinceMicros < WARMING_MICROS
+        && height >= heightKnownFor(COLD_OVERDUE_MICROS)
+        && (loop.nowMicros() - landedMicros < OVERDUE_MICROS || networkHeight() - height > before.network - before.executed)
+        && !isStalled();
   }
 
   /** Never at the newest certified height: the next certificate may need our result. */
@@ -96,6 +118,7 @@ public final class Progress {
   }
 
   void onAsked() {
+    hasLandedInTime = false;
     leaptMicros = loop.nowMicros();
     if (!isTrailing) {
       isTrailing = true;
@@ -104,8 +127,9 @@ public final class Progress {
     }
   }
 
-  void onLanded() {
+  void onLanded(long height) {
     onAsked();
+    hasLandedInTime = !isOverdue(height);
     long now = loop.nowMicros();
     // Leaps in a row are one way, with no trial between.
     keepsLeaping = hasLeaptLately() && (keepsLeaping || now - CLOSE_MICROS > landedMicros);
@@ -119,7 +143,11 @@ public final class Progress {
   }
 
   private long heightKnownFor(long micros) {
-    Map.Entry<Long, Long> then = heightByMicros.floorEntry(loop.nowMicros() - micros);
-    return then == null ? 0 : then.getValue();
+    return heightsAgo(micros).network;
+  }
+
+  private Heights heightsAgo(long micros) {
+    Map.Entry<Long, Heights> then = heightByMicros.floorEntry(loop.nowMicros() - micros);
+    return then == null ? new Heights(0, 0) : then.getValue();
   }
 }
