@@ -10,6 +10,11 @@ public interface Application {
   /** The next payload for our own lane, if one waits. Consensus proposes it until it is final. */
   Optional<byte[]> nextPayload(int bytesMax);
 
+  /** About how much waits for that payload. The more it is, the sooner a block is made. */
+  default long waitingBytes() {
+    return 0;
+  }
+
   /**
    * A block has arrived, or been made here, and may become final. The same instance later reaches
    * either {@link #onFinal} or {@link #onBlockDropped}.

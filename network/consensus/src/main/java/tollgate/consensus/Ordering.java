@@ -68,7 +68,7 @@ public interface Ordering {
   /** Says that {@link Application#nextPayload} may have something. */
   default void offer() {}
 
-  /** How long a payload that was offered now would wait for its block. */
+  /** How long a payload that was offered now would wait for its block, at the least. */
   default long microsUntilBlock() {
     return 0;
   }

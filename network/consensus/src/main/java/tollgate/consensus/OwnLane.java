@@ -36,6 +36,9 @@ final class OwnLane {
   /** A larger block spreads its fixed cost thin, so the next may follow sooner. */
   private static final int AMPLE_BYTES = 32 << 10;
 
+  /** About three deployments. With more waiting, a lane does not keep its pace. */
+  private static final long WORTH_BYTES = 1 << 10;
+
   private static final double NEARLY_IDLE_SHARE = 0.1;
 
   /** Every lane writes to a successor at once, so a fuller one leaves its blocks to the crews. */
@@ -45,6 +48,7 @@ final class OwnLane {
   private static final int SHARE_PART = 2;
 
   private static final int NO_ONE = -1;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** A payload's wait, which goes on from block to block if it is passed over. */
   private static final class Wait {
@@ -104,7 +108,7 @@ final class OwnLane {
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
   private int madeBytes;
-  private boolean isDue;
+  private long dueMicros = NEVER;
   private long paceMicros = PACE_MICROS_MIN;
   private long windowStartMicros;
   private long windowStartArrivals;
@@ -120,27 +124,42 @@ final class OwnLane {
 
   /** Makes a block as soon as the pace allows, if a payload waits then. */
   void offer() {
-    if (!isDue) {
-      isDue = true;
-      context.loop().after(microsUntilBlock(), this::make);
+    long atMicros = madeMicros + gapMicros();
+    // In a direct committee the gap moves with the core's load, which is no reason for a new timer.
+    if (dueMicros == NEVER || (atMicros < dueMicros && !routes.isDirect())) {
+      dueMicros = atMicros;
+      context.loop().after(Math.max(0, atMicros - context.nowMicros()), () -> makeIfDue(atMicros));
     }
   }
 
+  /** How soon there can be a block, however much waits. */
   long microsUntilBlock() {
-    return Math.max(0, gapMicros() - context.microsSince(madeMicros));
+    return Math.max(0, gapMicrosMin() - context.microsSince(madeMicros));
   }
 
   /**
-   * With no crews a lane's blocks cost what bundles do, and keep their pace. A core that is nearly
-   * idle can afford more of them.
+   * A block costs everyone the same however little it holds, and its delay costs each deployment in
+   * it. So the gap shrinks with what waits, and a lane with four times the load makes twice the
+   * blocks. That is the least mean wait for their number.
    */
   private long gapMicros() {
+    long waitingBytes = Math.max(WORTH_BYTES, application.waitingBytes());
+    return Math.max(gapMicrosMin(), paceMicros * WORTH_BYTES / waitingBytes);
+  }
+
+  /**
+   * No lane need be quicker than the bundles. With no crews its blocks cost what bundles do, and
+   * keep their pace, though a core that is nearly idle can afford more of them.
+   */
+  private long gapMicrosMin() {
     double share =
         Math.min(1, application.busyShare() / NEARLY_IDLE_SHARE)
             * AMPLE_BYTES
             / Math.max(AMPLE_BYTES, madeBytes);
     long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
-    return routes.isDirect() ? Math.max(paceMicros, (long) (share * bundleMicros)) : paceMicros;
+    return routes.isDirect()
+        ? Math.max(paceMicros, (long) (share * bundleMicros))
+        : Math.min(paceMicros, bundleMicros);
   }
 
   /** How long our oldest block has waited to be final. */
@@ -318,8 +337,11 @@ final class OwnLane {
    * A new payload goes beside one that was passed over, and not behind them all. After a cut-off
    * those are a laneful, which takes seconds at our pace.
    */
-  private void make() {
-    isDue = false;
+  private void makeIfDue(long atMicros) {
+    if (atMicros != dueMicros) {
+      return;
+    }
+    dueMicros = NEVER;
     if (hasRoom() && !passedOver.isEmpty()) {
       Pending earlier = passedOver.remove();
       propose(earlier.block.payload(), earlier.wait);

@@ -745,6 +745,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public long waitingBytes() {
+      return lane.waitingBytes();
+    }
+
+    @Override
     public void onBlock(Block block) {
       // A lane that is held back is checked only if some other leader makes its block final.
       if (!isHeldBack(block.lane()) && !isRestoring() && !isTrailing()) {

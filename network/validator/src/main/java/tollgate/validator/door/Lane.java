@@ -59,7 +59,7 @@ public final class Lane {
   public interface Listener {
     void onPayloadWaiting();
 
-    /** How long a deployment that was admitted now would wait for its block. */
+    /** How long a deployment that was admitted now would wait for its block, at the least. */
     default long microsUntilBlock() {
       return 0;
     }
@@ -163,6 +163,10 @@ public final class Lane {
 
   public boolean isPending(Hash id) {
     return mempool.get(id) != null;
+  }
+
+  public long waitingBytes() {
+    return mempool.waitingBytes();
   }
 
   /** The next payload, whose entries {@code vouch} is told of. */

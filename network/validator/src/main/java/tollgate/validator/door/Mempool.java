@@ -73,6 +73,10 @@ final class Mempool {
     return byId.size() >= PENDING_MAX || bytes >= BYTES_MAX;
   }
 
+  long waitingBytes() {
+    return waiting.cost();
+  }
+
   boolean hasWaiting() {
     return !waiting.isEmpty();
   }
