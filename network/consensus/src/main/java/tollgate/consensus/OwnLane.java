@@ -159,7 +159,7 @@ final class OwnLane {
     long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
     return routes.isDirect()
         ? Math.max(paceMicros, (long) (share * bundleMicros))
-        : Math.min(paceMicros, bundleMicros);
+        : tollgate.host.Trial.mode() >= 2 ? Math.min(paceMicros, bundleMicros) : paceMicros;
   }
 
   /** How long our oldest block has waited to be final. */

@@ -69,7 +69,11 @@ final class Pace {
   void onQuorumLag(OptionalLong lagMicros) {
     quorumStrain =
         lagMicros.stream()
-            .mapToDouble(lag -> lag < EASY_LAG_MICROS ? 1 : 1 + 2.0 * lag / cutMicros)
+            .mapToDouble(
+                lag ->
+                    tollgate.host.Trial.mode() >= 4
+                        ? 1 + 2.0 * Math.max(0, lag - 2 * EASY_LAG_MICROS) / cutMicros
+                        : lag < EASY_LAG_MICROS ? 1 : 1 + 2.0 * lag / cutMicros)
             .findAny();
   }
 
@@ -117,6 +121,8 @@ final class Pace {
   /** Takes {@link Application#busyShare}. */
   void onLoad(double busyShare) {
     runStrain = EASY_IDLE_SHARE / Math.max(1 - busyShare, EASY_IDLE_SHARE / SLOWDOWN_MAX);
+    if (tollgate.host.Trial.mode() >= 4)
+      runStrain = 1 + 3 * Math.clamp((busyShare - 0.7) / 0.2, 0, 1);
   }
 
   /** Takes how many times longer a cut took to certify than it would with no queue. */

@@ -290,6 +290,8 @@ final class Relay {
       share(count);
     } else if (3 * voters.cardinality() > 2 * expected.length) {
       shareWithin(count, LINGER_MICROS);
+    } else if (tollgate.host.Trial.mode() >= 2 && ballot.kind() == Ballot.Kind.CHECKPOINT) {
+      shareWithin(count, 10_000);
     } else {
       shareWithin(count, context.pace().stretch(GIVE_UP_MICROS));
     }

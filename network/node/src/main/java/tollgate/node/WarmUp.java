@@ -21,6 +21,7 @@ final class WarmUp {
 
   /** Any thread must be able to ask for the phase. */
   static void start(Supplier<Phase> phase) {
+    TrialPriorities.start();
     Thread.ofPlatform().daemon().name("warm-up").start(() -> run(phase));
   }
 

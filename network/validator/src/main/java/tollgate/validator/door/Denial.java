@@ -11,6 +11,10 @@ enum Denial {
       Count.DENIED_BACKLOG,
       Reason.BUSY,
       "the network is busy, and new deployments go first; try again shortly"),
+  TRAILING(
+      Count.DENIED_LAGGING,
+      Reason.BEHIND,
+      "this validator is slower than the others now; try another"),
   UNHEARD(
       Count.DENIED_LAGGING,
       Reason.BUSY,

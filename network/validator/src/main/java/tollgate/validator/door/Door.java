@@ -155,7 +155,7 @@ public final class Door {
       return Optional.empty();
     }
     if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
-      return Optional.of(Denial.LAGGING);
+      return Optional.of(tollgate.host.Trial.mode() >= 1 ? Denial.TRAILING : Denial.LAGGING);
     }
     if (lane.isUnheard()) {
       return Optional.of(Denial.UNHEARD);
