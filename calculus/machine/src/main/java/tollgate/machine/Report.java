@@ -66,6 +66,7 @@ final class Report {
   }
 
   void credit(Hash purse, long amount) {
+    ended = null;
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
   }
 
@@ -136,7 +137,7 @@ final class Report {
     return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
-  /** For a run that has ended, and that nothing more can be said of. */
+  /** For a run that has ended. The answer is kept, until its id's refund adds a credit. */
   Progress end() {
     ended = toProgress(false);
     return ended;
@@ -151,6 +152,10 @@ final class Report {
     Progress.Phase phase = Progress.Phase.LATER;
     Progress.Charge charge = Progress.Charge.NONE;
     if (account != null) {
+      // Only what could be neither stored nor reported is mended, since other cuts have run.
+      if (isRunning || account.held() < 0) {
+        account.dropForeignRefund();
+      }
       phase = isRunning ? Progress.Phase.RUNNING : Progress.Phase.DONE;
       charge =
           new Progress.Charge(

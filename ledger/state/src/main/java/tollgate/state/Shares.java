@@ -51,7 +51,9 @@ record Shares(List<CheckedCut.Entry> entries, int[] weights, int weightMax, long
 
   private long take(int[] levels, long room, BitSet out) {
     long[] weightAt = new long[weightMax + 2];
-    out.stream().forEach(i -> weightAt[levels[i]] += weights[i]);
+    // A party's first entry may alone outweigh the cut. Capping it sooner would change the order in
+    // its lane, and so the result of cuts that have run.
+    out.stream().forEach(i -> weightAt[Math.min(levels[i], weightMax + 1)] += weights[i]);
     int last = 0;
     long left = room;
     while (last <= weightMax && weightAt[last] <= left) {

@@ -83,7 +83,9 @@ public final class NodeMain {
       String advice =
           cause instanceof UncheckedIOException || cause instanceof IOException
               ? "the disk failed or is full. Make room or replace it, then start again"
-              : "this is a bug. It is safe to start again";
+              : "this is a bug, and nothing saved is lost. Keep this log, and start again once. If"
+                  + " it halts in the same way, a final cut causes that and always will: keep the"
+                  + " data folder as it is, and start it with a release that mends the bug";
       Logs.lastWords("SEVERE", Logs.trace(cause));
       Logs.lastWords("SEVERE", "halted: " + advice + ". Cause: " + cause.getMessage());
     } finally {

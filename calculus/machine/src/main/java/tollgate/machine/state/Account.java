@@ -80,6 +80,17 @@ public final class Account {
     settled[fate.ordinal()] += count;
   }
 
+  /**
+   * The deposit for a queued deployment's id was debited before its run began, yet rules 8 settle
+   * its refund here. This takes that back, if the payer's part would otherwise be negative.
+   */
+  public void dropForeignRefund() {
+    if (held.length > 0 && held[0] < 0) {
+      settled[Fate.RETURNED.ordinal()] += held[0];
+      held[0] = 0;
+    }
+  }
+
   public long total(Fate fate) {
     return settled[fate.ordinal()];
   }
