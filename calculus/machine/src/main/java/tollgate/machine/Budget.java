@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tollgate.codec.Hash;
+import tollgate.kernel.CutLimits;
 import tollgate.machine.primitive.Meter;
 
 /**
@@ -25,21 +26,10 @@ public record Budget(
     int carryWork,
     int timersMax,
     int carriedMax,
-    int refillMs) {
+    int refillMs,
+    CutLimits limits) {
   public static final Budget DEFAULT =
       new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 100_000, 100);
-
-  /** Open runs are the one thing that stays in memory. At so many, deployments and timers wait. */
-  static final int SLOW_RUNS_MAX = 1 << 17;
-
-  /** A payer with so many runs that still wait for a whole slice gets no more for now. */
-  static final int PAYER_PROMPT_RUNS_MAX = 64;
-
-  /** Carried work begins no later than this before a cut is full, since it may overrun. */
-  static final long HEADROOM_TICKS = 1_500_000;
-
-  /** What a cut's deployments get whatever came before them. */
-  public static final long SURE_TICKS = 1_000_000;
 
   private static final int DRY_RUN_WORK = 400_000;
 
@@ -47,6 +37,26 @@ public record Budget(
     if (sliceWorkMin < 1 || sliceWorkMax < sliceWorkMin || carryWork < 1 || timersMax < 1) {
       throw new IllegalArgumentException("a budget must let every kind of work go on");
     }
+  }
+
+  /** One with the standard limits. */
+  public Budget(
+      int sliceWorkMin,
+      int sliceWorkMax,
+      int sharedWork,
+      int carryWork,
+      int timersMax,
+      int carriedMax,
+      int refillMs) {
+    this(
+        sliceWorkMin,
+        sliceWorkMax,
+        sharedWork,
+        carryWork,
+        timersMax,
+        carriedMax,
+        refillMs,
+        CutLimits.STANDARD);
   }
 
   /** A budget for each cut, however soon it follows the last. */
@@ -58,6 +68,11 @@ public record Budget(
       int timersMax,
       int carriedMax) {
     this(sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, 0);
+  }
+
+  public Budget within(CutLimits other) {
+    return new Budget(
+        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, refillMs, other);
   }
 
   public long sliceTicks() {
@@ -74,7 +89,7 @@ public record Budget(
    * memory.
    */
   int shortOfRoomMax() {
-    return Math.ceilDiv(Math.min(carriedMax, SLOW_RUNS_MAX), 4);
+    return Math.ceilDiv(Math.min(carriedMax, limits.runs().slow()), 4);
   }
 
   long dryRunTicks() {

@@ -26,11 +26,13 @@ final class Credit {
   private final State state;
   private final Agenda agenda;
   private final Deposits deposits;
+  private final int slowRunsMax;
   private final FairQueue slowRuns;
   private final Bucket units;
   private final int waitingMax;
 
   Credit(CutContext cut, Budget budget, FairQueue slowRuns, long fullAt) {
+    this.slowRunsMax = budget.limits().runs().slow();
     this.state = cut.state();
     this.agenda = state.agenda();
     this.deposits = cut.deposits();
@@ -65,7 +67,7 @@ final class Credit {
   void lend() {
     for (int turns = 0; turns < TURNS_IN_A_CUT; turns++) {
       // Shelved runs must not come back faster than they end, or they would take every place.
-      boolean isCrowded = agenda.shelvedRuns() > 0 && agenda.slowRuns() >= Budget.SLOW_RUNS_MAX / 2;
+      boolean isCrowded = agenda.shelvedRuns() > 0 && agenda.slowRuns() >= slowRunsMax / 2;
       Run run = isCrowded ? null : agenda.firstShortOfRoom();
       if (run == null || (deposits.isRationed() && units.ticks() <= 0)) {
         return;

@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -10,29 +11,23 @@ import tollgate.machine.edition.Gate;
  *
  * @param cores those that the network has promised of every validator
  */
-public record CutSize(int cores) {
-  public static final CutSize ONE_CORE = new CutSize(1);
+public record CutSize(int cores, CutLimits.Size ofOneCore) {
+  public static final CutSize ONE_CORE = new CutSize(1, CutLimits.STANDARD.size());
 
   private static final Gate FOLLOWS_CORES = Gate.since(6);
-  private static final int DEPLOYMENTS_MAX = 2048;
 
-  /** A full cut, on a state that fits a validator's caches and on one that does not. */
-  private static final long FULL_WARM_TICKS = 8_000_000;
-
-  private static final long FULL_COLD_TICKS = 5_000_000;
-
-  public static CutSize of(Edition edition, Tariff tariff) {
-    return edition.has(FOLLOWS_CORES) ? new CutSize(tariff.cutCores()) : ONE_CORE;
+  public static CutSize of(Edition edition, Tariff tariff, CutLimits limits) {
+    return new CutSize(edition.has(FOLLOWS_CORES) ? tariff.cutCores() : 1, limits.size());
   }
 
   /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
   public int deploymentsMax() {
-    return (int) scaled(DEPLOYMENTS_MAX);
+    return (int) scaled(ofOneCore.deployments());
   }
 
   /** A cut that has done so much starts no more deployments. */
   public long fullTicks(boolean isCold) {
-    return scaled(isCold ? FULL_COLD_TICKS : FULL_WARM_TICKS);
+    return scaled(isCold ? ofOneCore.coldTicks() : ofOneCore.warmTicks());
   }
 
   private long scaled(long forOneCore) {

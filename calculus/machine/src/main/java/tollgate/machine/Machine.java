@@ -374,20 +374,21 @@ public final class Machine {
   /** How many deployments the next cut may accept. */
   public int vacancies() {
     Agenda agenda = state.agenda();
-    int free = CutSize.of(state.edition(), tariff).deploymentsMax() - agenda.promptRuns();
+    int free =
+        CutSize.of(state.edition(), tariff, budget.limits()).deploymentsMax() - agenda.promptRuns();
     return Math.max(0, Math.min(free, places()));
   }
 
   /** Whether a payer has so much carried that its next deployment must wait. */
   public boolean isBehind(Hash payer) {
     Agenda.Backlog backlog = state.agenda().backlog(payer);
-    return backlog.promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
+    return backlog.promptRuns() >= budget.limits().runs().promptPerPayer()
         || (backlog.slowRuns() > 0 && state.agenda().unshelvedTasks() > budget.carriedMax());
   }
 
   /** How many more runs there is memory for, however little time there is. */
   public int places() {
-    return Budget.SLOW_RUNS_MAX - state.agenda().slowRuns();
+    return budget.limits().runs().slow() - state.agenda().slowRuns();
   }
 
   /**
@@ -395,8 +396,9 @@ public final class Machine {
    * alone cannot bring it about.
    */
   public boolean isSwamped(Hash service) {
-    return state.agenda().backlog(service).promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
-        || state.agenda().promptRuns() >= 2 * CutSize.of(state.edition(), tariff).deploymentsMax();
+    return state.agenda().backlog(service).promptRuns() >= budget.limits().runs().promptPerPayer()
+        || state.agenda().promptRuns()
+            >= 2 * CutSize.of(state.edition(), tariff, budget.limits()).deploymentsMax();
   }
 
   /** When the earliest timer or deadline is due. */

@@ -66,8 +66,9 @@ final class Scheduler {
     this.timerWork = bucket(budget.carryWork(), pacing.timersFullAt());
     this.slowWork = bucket(budget.carryWork(), pacing.slowFullAt());
     this.busyTicks =
-        CutSize.of(cut.state().edition(), cut.tariff()).fullTicks(cut.state().isCold())
-            - Budget.HEADROOM_TICKS;
+        CutSize.of(cut.state().edition(), cut.tariff(), budget.limits())
+                .fullTicks(cut.state().isCold())
+            - budget.limits().size().headroomTicks();
   }
 
   /**
@@ -82,7 +83,9 @@ final class Scheduler {
     fireFirstTimers();
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     long endTicks =
-        mayStop ? Math.max(fullTicks(), ticksForStarts() + Budget.SURE_TICKS) : Long.MAX_VALUE;
+        mayStop
+            ? Math.max(fullTicks(), ticksForStarts() + budget.limits().size().sureTicks())
+            : Long.MAX_VALUE;
     int started = 0;
     int sure = cut.purses().elsewhere().letters();
     while (started < slices.length && (started < sure || ticksForStarts() < endTicks)) {
@@ -100,7 +103,7 @@ final class Scheduler {
           Arrays.copyOfRange(slices, started, end),
           spareTicks,
           mayStop && cut.has(STOPS_WHEN_OVERRUN)
-              ? endTicks + Budget.HEADROOM_TICKS
+              ? endTicks + budget.limits().size().headroomTicks()
               : Long.MAX_VALUE,
           workers);
       started = end;
@@ -123,7 +126,9 @@ final class Scheduler {
   /** Deployments that fill every cut leave long runs out, but not for ever. */
   private long fullTicks() {
     boolean isSlowRunsTurn = agenda.firstSlow() != null && cut.height() % BUSY_CUTS_IN_A_ROW == 0;
-    return isSlowRunsTurn ? busyTicks - Budget.SURE_TICKS / 2 : busyTicks + Budget.HEADROOM_TICKS;
+    return isSlowRunsTurn
+        ? busyTicks - budget.limits().size().sureTicks() / 2
+        : busyTicks + budget.limits().size().headroomTicks();
   }
 
   /** Refunds programs and ids that have gone. Thousands can go at once, so it is paced. */

@@ -147,7 +147,8 @@ final class TimerSweep {
   }
 
   private boolean mayFire() {
-    return fired < budget.timersMax() && cut.state().agenda().slowRuns() < Budget.SLOW_RUNS_MAX;
+    return fired < budget.timersMax()
+        && cut.state().agenda().slowRuns() < budget.limits().runs().slow();
   }
 
   private void startShares() {

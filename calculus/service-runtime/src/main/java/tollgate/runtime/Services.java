@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Steps;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
@@ -70,7 +71,7 @@ public final class Services {
     this.tariff = tariff;
     this.source = source;
     this.records = new Records(edition, source);
-    this.programs = new StoredPrograms(records, CutSize.of(edition, tariff));
+    this.programs = new StoredPrograms(records, CutSize.of(edition, tariff, CutLimits.STANDARD));
     this.catalog = new Catalog(records, programs);
     this.agenda = new Agenda(edition, records, programs);
     this.estates = new OpenEstates(records);

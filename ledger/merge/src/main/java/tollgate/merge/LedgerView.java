@@ -3,6 +3,7 @@ package tollgate.merge;
 import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.Prefetch;
+import tollgate.kernel.CutLimits;
 
 /** The ledger just before a cut, as far as the merge may see it. */
 public interface LedgerView<C extends Claim> {
@@ -19,6 +20,10 @@ public interface LedgerView<C extends Claim> {
 
   /** What imports, types and the ledger's backlog say of a claim, whatever its funds. */
   Ruling examine(C claim);
+
+  default CutLimits.Waiting limits() {
+    return CutLimits.STANDARD.waiting();
+  }
 
   /** Before rules 6 only each half of the queue had a limit, and the whole could outgrow both. */
   default boolean boundsWholeQueue() {

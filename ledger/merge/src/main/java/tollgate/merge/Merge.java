@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
+import tollgate.kernel.CutLimits;
 import tollgate.protocol.Refusal;
 
 /** One application of the rule that this package describes. */
@@ -16,13 +17,13 @@ public final class Merge<C extends Claim> {
   /** For this many cuts, the oldest claim that waits for a purse keeps later ones from it. */
   public static final int HOLD_CUTS = 8;
 
-  public static final int DELAYED_PER_PURSE_MAX = 256;
+  public static final int DELAYED_PER_PURSE_MAX = CutLimits.STANDARD.waiting().delayedPerPurse();
 
   /**
    * The limits on claims that wait for funds. Those that wait for anything else have as much again,
    * apart, because anyone can make them for nothing by pinning a deployment that never comes.
    */
-  public static final int DELAYED_MAX = 4096;
+  public static final int DELAYED_MAX = CutLimits.STANDARD.waiting().delayed();
 
   public static final int DELAYED_BYTES_MAX = 16 << 20;
 
@@ -45,7 +46,7 @@ public final class Merge<C extends Claim> {
   private Merge(List<C> order, long timeMs, LedgerView<C> standing) {
     this.order = order;
     this.standing = standing;
-    this.room = new Room(standing.boundsWholeQueue());
+    this.room = new Room(standing);
     this.rulings = new Ruling[order.size()];
     this.tensor = new Tensor(order.size());
     this.lookahead = new Lookahead<>(order);
@@ -195,7 +196,7 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling waitForFunds(C claim, int purse) {
-    if (delayedCounts[purse] >= DELAYED_PER_PURSE_MAX || !room.takeForFunds(claim)) {
+    if (delayedCounts[purse] >= standing.limits().delayedPerPurse() || !room.takeForFunds(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
     }
     delayedCounts[purse]++;

@@ -2,12 +2,12 @@ package tollgate.merge;
 
 /** What is taken of the queue of delayed claims. Those that wait already must ask first. */
 final class Room {
-  private static final class Tally {
+  private final class Tally {
     int claims;
     long bytes;
 
     boolean fits(Claim claim, int halves) {
-      return claims < halves * Merge.DELAYED_MAX
+      return claims < halves * claimsMax
           && bytes + claim.sizeBytes() <= (long) halves * Merge.DELAYED_BYTES_MAX;
     }
 
@@ -21,9 +21,13 @@ final class Room {
   private final Tally forLedger = new Tally();
   private final Tally whole = new Tally();
   private final boolean boundsWhole;
+  private final int claimsMax;
+  private final int perPurseMax;
 
-  Room(boolean boundsWhole) {
-    this.boundsWhole = boundsWhole;
+  Room(LedgerView<?> standing) {
+    this.boundsWhole = standing.boundsWholeQueue();
+    this.claimsMax = standing.limits().delayed();
+    this.perPurseMax = standing.limits().delayedPerPurse();
   }
 
   /**
@@ -41,9 +45,8 @@ final class Room {
    */
   boolean takeForLedger(Claim claim, int waitingOnPayer) {
     boolean isHalfFull =
-        forLedger.claims >= Merge.DELAYED_MAX / 2 || forLedger.bytes >= Merge.DELAYED_BYTES_MAX / 2;
-    boolean hasRoom =
-        waitingOnPayer < (isHalfFull ? 1 : Merge.DELAYED_PER_PURSE_MAX) && forLedger.fits(claim, 1);
+        forLedger.claims >= claimsMax / 2 || forLedger.bytes >= Merge.DELAYED_BYTES_MAX / 2;
+    boolean hasRoom = waitingOnPayer < (isHalfFull ? 1 : perPurseMax) && forLedger.fits(claim, 1);
     return takeIf(hasRoom || claim.cutsWaited() > 0, forLedger, claim);
   }
 

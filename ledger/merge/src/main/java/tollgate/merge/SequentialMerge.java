@@ -28,7 +28,7 @@ public final class SequentialMerge<C extends Claim> {
 
   private SequentialMerge(LedgerView<C> standing) {
     this.standing = standing;
-    this.room = new Room(standing.boundsWholeQueue());
+    this.room = new Room(standing);
   }
 
   public static <C extends Claim> List<Ruling> judge(
@@ -104,7 +104,7 @@ public final class SequentialMerge<C extends Claim> {
   }
 
   private Ruling waitForFunds(C claim, Hash purse) {
-    if (delayedOn.getOrDefault(purse, 0) >= Merge.DELAYED_PER_PURSE_MAX
+    if (delayedOn.getOrDefault(purse, 0) >= standing.limits().delayedPerPurse()
         || !room.takeForFunds(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(purse));
     }

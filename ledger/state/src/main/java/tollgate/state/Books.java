@@ -14,6 +14,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
@@ -129,6 +130,10 @@ record Books(
         carried,
         commons.programs(),
         new SignerRoll());
+  }
+
+  CutLimits limits() {
+    return rules.budget().limits();
   }
 
   /** Whether the rules in force have a change. */

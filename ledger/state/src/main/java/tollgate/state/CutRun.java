@@ -43,8 +43,6 @@ final class CutRun {
    */
   private static final long BLOCKED_MS_MAX = 30_000;
 
-  private static final long LONG_QUEUE_BYTES = 4 << 20;
-
   private final Books books;
   private final boolean isQueueLong;
   private final CheckedCut cut;
@@ -75,7 +73,8 @@ final class CutRun {
     this.books = books;
     this.cut = cut;
     this.isQueueLong =
-        books.queuedBytes().values().stream().mapToLong(it -> it).sum() > LONG_QUEUE_BYTES;
+        books.queuedBytes().values().stream().mapToLong(it -> it).sum()
+            > books.limits().waiting().longQueueBytes();
     this.previousTimeMs = previousTimeMs;
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
@@ -90,7 +89,7 @@ final class CutRun {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
     if (books.has(RATIONS_DELAYED_IMPORTS)) {
-      books.delayed().rationImports(cut.height(), pricing.imports());
+      books.delayed().rationImports(cut.height(), pricing.imports(), books.limits().waiting());
     }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     QueueTurn turn = new QueueTurn(books, cut, pricing);
@@ -101,8 +100,10 @@ final class CutRun {
     List<Candidate> fair =
         Intake.lightPayersFirst(
             MergeOrder.of(delayed, entries.candidates(workers, dropped), cut.height()),
-            delayed.size());
-    List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
+            delayed.size(),
+            books.limits().size());
+    List<Candidate> order =
+        Intake.heavyCallsLast(fair, delayed.size(), cut.height(), books.limits().size());
     AssetDraws draws = new AssetDraws(books.services().assets(), order);
     Allowances allowances = new Allowances(signers, order, cut.timeMs());
     CutStanding standing = new CutStanding(books, pricing, draws, allowances, room, cut.timeMs());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Prefetch;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
@@ -169,6 +170,11 @@ final class CutStanding implements LedgerView<Candidate> {
   private Ruling delayFor(Lack lack, Candidate candidate) {
     lacks.put(candidate.id(), lack);
     return DELAY;
+  }
+
+  @Override
+  public CutLimits.Waiting limits() {
+    return books.limits().waiting();
   }
 
   @Override

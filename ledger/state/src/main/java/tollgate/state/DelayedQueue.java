@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
@@ -70,10 +71,10 @@ final class DelayedQueue {
   }
 
   /** Passes over those whose imports this cut has no time to load. */
-  void rationImports(long height, Imports imports) {
+  void rationImports(long height, Imports imports, CutLimits.Waiting limits) {
     List<Waiting> order = new ArrayList<>(queue.values());
     Collections.rotate(order, -ImportAllowance.firstOf(order.size(), height));
-    ImportAllowance allowance = new ImportAllowance(imports, height);
+    ImportAllowance allowance = new ImportAllowance(imports, height, limits);
     for (Waiting waiting : order) {
       boolean hasTurn = !waiting.isRationed() || allowance.takeLookUp(height - waiting.height());
       if (!hasTurn || !allowance.take(waiting.imports())) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
-import tollgate.machine.Budget;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
@@ -136,7 +135,7 @@ final class DirectCalls implements Elsewhere {
     cut.expect(order.size());
     cut.countStorage(isCold, fullTicks, elapsedMs);
     cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
-    ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
+    ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + books.limits().size().sureTicks());
     long delayedTicksMax = (cut.ticks() + ticksMax) / 2;
     Set<Hash> waitingPayers = new HashSet<>();
     for (int position = 0; position < rulings.size(); position++) {
@@ -186,7 +185,7 @@ final class DirectCalls implements Elsewhere {
     // Imports that have grown can make one call fill a cut, for work that it did not declare.
     if (!hasOverrun && cut.ticks() - before > fullTicks / 2 && books.has(SHARES_TIME)) {
       hasOverrun = true;
-      ticksMax = Math.max(ticksMax, cut.ticks() + Budget.SURE_TICKS);
+      ticksMax = Math.max(ticksMax, cut.ticks() + books.limits().size().sureTicks());
     }
     return true;
   }

@@ -52,7 +52,7 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
 
   @Override
   public CutSize cutSize() {
-    return CutSize.of(edition, tariff);
+    return CutSize.of(edition, tariff, budget.limits());
   }
 
   @Override

@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import tollgate.kernel.CutLimits;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Directory.ProgramSize;
 
@@ -11,30 +12,25 @@ import tollgate.machine.state.Directory.ProgramSize;
  * every cut and pay nothing. Those that it has no room for just go on waiting.
  */
 final class ImportAllowance {
-  private static final long BYTES_MAX = 384 << 10;
-
   /** In one cut of so many, the first to ask may import any amount. */
   private static final int CUTS_PER_EXCEPTION = 16;
 
   /** A crowd that waits for deployments which were shed took a fifth of every cut. */
   static final Gate RATIONS_LOOK_UPS = Gate.since(6);
 
-  /**
-   * Of those that lacked an import more than so many cuts ago, a cut looks up the imports of so
-   * many.
-   */
+  /** One that lacked an import more than so many cuts ago is stale. */
   private static final int PROMPT_CUTS = 16;
-
-  private static final int STALE_MAX = 128;
 
   private final Imports imports;
   private final Set<ProgramSize> taken = new HashSet<>();
-  private long bytesLeft = BYTES_MAX;
+  private long bytesLeft;
   private boolean hasException;
-  private int staleLeft = STALE_MAX;
+  private int staleLeft;
 
-  ImportAllowance(Imports imports, long height) {
+  ImportAllowance(Imports imports, long height, CutLimits.Waiting limits) {
     this.imports = imports;
+    this.bytesLeft = limits.importBytes();
+    this.staleLeft = limits.staleLookUps();
     this.hasException = height % CUTS_PER_EXCEPTION == 0;
   }
 

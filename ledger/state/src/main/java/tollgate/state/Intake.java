@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 import tollgate.codec.Workers;
+import tollgate.kernel.CutLimits;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
@@ -54,17 +55,11 @@ final class Intake {
   /** That of examining one that does not run, and of its refusal or its place in the queue. */
   private static final int UNRUN_TICKS = 400;
 
-  /** A cut of up to so many keeps the lanes' order, since it has time for nearly all. */
-  private static final int FEW = 256;
-
-  /** In a larger one, a payer's deployments go in rounds of so many. */
+  /** In a cut of more than a few, a payer's deployments go in rounds of so many. */
   private static final int ROUND = 8;
 
   /** One cut in so many also takes an entry whose programs alone outweigh their sure part. */
   private static final int CUTS_PER_OUTSIZED = 4;
-
-  /** A direct call that declares more work is heavy: a {@link #FEW} such fill a cut. */
-  static final long LIGHT_TICKS_MAX = 32_000;
 
   private static final int CUTS_PER_HEAVY_FIRST = 16;
 
@@ -162,8 +157,8 @@ final class Intake {
    * The meter may end a cut before the end of its order. So, past the delayed, each payer's first
    * few go before any payer's next few.
    */
-  static List<Candidate> lightPayersFirst(List<Candidate> order, int delayed) {
-    if (order.size() - delayed <= FEW) {
+  static List<Candidate> lightPayersFirst(List<Candidate> order, int delayed, CutLimits.Size size) {
+    if (order.size() - delayed <= size.few()) {
       return order;
     }
     HashIndex payers = new HashIndex(order.size());
@@ -187,14 +182,15 @@ final class Intake {
    * than one call may, they go after the others that are not delayed, the lightest first. In one
    * cut of 16 they go before them, as they came.
    */
-  static List<Candidate> heavyCallsLast(List<Candidate> order, int delayed, long height) {
+  static List<Candidate> heavyCallsLast(
+      List<Candidate> order, int delayed, long height, CutLimits.Size size) {
     List<Candidate> light = new ArrayList<>(order.size());
     List<Candidate> heavy = new ArrayList<>(0);
     long heavyTicks = 0;
     for (Candidate next : order.subList(delayed, order.size())) {
       long ticks = next.call().work();
-      (ticks > LIGHT_TICKS_MAX ? heavy : light).add(next);
-      heavyTicks += ticks > LIGHT_TICKS_MAX ? ticks : 0;
+      (ticks > size.lightTicks() ? heavy : light).add(next);
+      heavyTicks += ticks > size.lightTicks() ? ticks : 0;
     }
     if (heavyTicks <= ServiceLimits.WORK_MAX) {
       return order;

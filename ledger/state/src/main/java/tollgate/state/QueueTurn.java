@@ -31,6 +31,7 @@ final class QueueTurn {
   private final FinalQueue queue;
   private final Pricing pricing;
   private final int weightMax;
+  private final long lightTicks;
   private long weight;
   private long heavyBytes;
 
@@ -39,6 +40,7 @@ final class QueueTurn {
     int whole = books.rules().cutSize().deploymentsMax();
     this.queue = books.queue();
     this.pricing = pricing;
+    this.lightTicks = books.limits().size().lightTicks();
     this.weightMax = Math.max(whole / 2, whole - 2 * cut.entryCount());
     List<Iterator<FinalQueue.Place>> lanes = new ArrayList<>(queue.lanes());
     Collections.rotate(lanes, -ImportAllowance.firstOf(lanes.size(), cut.height()));
@@ -76,7 +78,7 @@ final class QueueTurn {
     Call call = Call.of(intent, program).orThrow();
     Candidate.Wait wait = new Candidate.Wait(0, place.arrival().timeMs(), true);
     candidates.add(pricing.candidate(call, pricing.needOf(call), imports, wait, null));
-    heavyBytes += call.work() > Intake.LIGHT_TICKS_MAX ? call.argumentBytes() : 0;
+    heavyBytes += call.work() > lightTicks ? call.argumentBytes() : 0;
     return heavyBytes < HEAVY_BYTES_MAX;
   }
 
