@@ -4,7 +4,7 @@
   <parent>
     <groupId>tollgate</groupId>
     <artifactId>tollgate-parent</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tollgate-machine</artifactId>

@@ -65,7 +65,7 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
     switch (edition) {
       case RULES_4 -> write(Migration.fromRules3(store.records(RecordKind.MACHINE)), store);
       case RULES_5 -> Migration.fromRules4(Books.machineRecords(store), it -> write(it, store));
-      case RULES_6, RULES_7, RULES_8 -> {}
+      case RULES_6, RULES_7, RULES_8, RULES_9 -> {}
     }
   }
 

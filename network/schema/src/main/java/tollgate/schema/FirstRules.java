@@ -13,7 +13,7 @@ import tollgate.codec.Encoder;
  *     to take them up, if they did
  */
 public record FirstRules(int version, Optional<Long> reachedRules3Ms) {
-  public static final FirstRules CURRENT = new FirstRules(8, Optional.empty());
+  public static final FirstRules CURRENT = new FirstRules(9, Optional.empty());
 
   static FirstRules fromJson(JsonValue file) {
     Optional<JsonValue> stated = file.find("firstRules");

@@ -6,9 +6,10 @@ public enum Edition {
   RULES_5(5),
   RULES_6(6),
   RULES_7(7),
-  RULES_8(8);
+  RULES_8(8),
+  RULES_9(9);
 
-  public static final Edition NEWEST = RULES_8;
+  public static final Edition NEWEST = RULES_9;
 
   private final int version;
 

@@ -187,7 +187,7 @@ class FollowersTest {
     old.members().forEach(old::awaitReady);
     old.payFor(5);
 
-    assertThat(follower.validator().status().rules().inForce()).isEqualTo(8);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(both.newestVersion());
     old.assertHasAllSaved(follower);
   }
 
