@@ -18,7 +18,7 @@ public final class LaunchToken {
 
   /** {@code network} is the fingerprint of the network file. */
   public LaunchToken(Hash network, PublicKey identity) {
-    name = new SharedName("launch", network, identity);
+    name = new SharedName(SharedName.MEMORY, "launch", network, identity);
   }
 
   public void issue() {

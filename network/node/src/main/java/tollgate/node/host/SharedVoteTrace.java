@@ -1,15 +1,14 @@
 package tollgate.node.host;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -18,37 +17,61 @@ import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.PublicKey;
 
-/** A trace in the machine's shared memory. Without it a restart is as after a reboot. */
+/**
+ * A trace in the machine's shared memory, with a copy that outlasts a logout. Without both, a
+ * restart is as after a reboot.
+ */
 public final class SharedVoteTrace implements VoteTrace {
-  private static final System.Logger LOG = System.getLogger(SharedVoteTrace.class.getName());
+  private final TraceFile memory;
+  private final TraceFile copy;
 
-  private final SharedName name;
-
-  /** Its time is that of the machine's start. */
-  private Optional<Note> held = Optional.empty();
+  /** The copy may lie on a disk, for which no vote waits. Only the newest note is worth writing. */
+  private final Executor copier;
 
   private final long clockId;
-  private boolean isOurs;
-  private boolean hasFailed;
+
+  /** Its time is that of the machine's start. */
+  private Optional<Note> held;
+
+  private TraceFile source;
 
   /** {@code network} is the fingerprint of the network file. */
   public SharedVoteTrace(Hash network, PublicKey identity) {
-    this(network, identity, Boot::present);
+    this(network, identity, Boot::present, newestOnly());
   }
 
-  SharedVoteTrace(Hash network, PublicKey identity, Boot.Source boot) {
+  private static Executor newestOnly() {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        5,
+        TimeUnit.SECONDS,
+        new ArrayBlockingQueue<>(1),
+        Thread.ofPlatform().name("vote-trace").daemon().factory(),
+        new ThreadPoolExecutor.DiscardOldestPolicy());
+  }
+
+  SharedVoteTrace(Hash network, PublicKey identity, Boot.Source boot, Executor copier) {
+    this.copier = copier;
     clockId = clockId(boot);
-    name = new SharedName("votes", network, identity);
-    isOurs = name.exists();
+    memory = new TraceFile(new SharedName(SharedName.MEMORY, "votes", network, identity));
+    copy = new TraceFile(new SharedName(SharedName.RUNTIME, "votes", network, identity));
+    source = memory;
+    held = decode(memory.read());
+    if (held.isEmpty()) {
+      source = copy;
+      held = decode(copy.read());
+    }
+  }
+
+  private Optional<Note> decode(byte[] bytes) {
     try {
-      Decoder in = new Decoder(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
+      Decoder in = new Decoder(bytes);
       boolean isOurClock = in.fixed64() == clockId;
       long bootMs = in.fixed64();
-      held = Optional.of(new Note(in.nat(), Ballot.decode(in), isOurClock ? bootMs : -uptimeMs()));
+      return Optional.of(new Note(in.nat(), Ballot.decode(in), isOurClock ? bootMs : -uptimeMs()));
     } catch (MalformedException absent) {
-      held = Optional.empty();
-    } catch (IOException e) {
-      giveUp(e);
+      return Optional.empty();
     }
   }
 
@@ -57,42 +80,26 @@ public final class SharedVoteTrace implements VoteTrace {
     return held.map(it -> new Note(it.epoch(), it.vote(), it.passedMs() + uptimeMs()));
   }
 
-  /** The file is never cut short first, so a kill leaves one whole note or the other. */
   @Override
   public void write(Note note) {
-    if (hasFailed) {
-      return;
-    }
     long bootMs = note.passedMs() - uptimeMs();
     Encoder out = new Encoder().fixed64(clockId).fixed64(bootMs).nat(note.epoch());
-    try {
-      isOurs = isOurs || name.exists();
-      Files.write(
-          name.path(),
-          note.vote().encode(out).toArray(),
-          isOurs ? WRITE : CREATE_NEW,
-          NOFOLLOW_LINKS);
-      held = Optional.of(new Note(note.epoch(), note.vote(), bootMs));
-    } catch (IOException e) {
-      if (isOurs && !name.exists()) {
-        // A logout can clear a user's shared memory.
-        isOurs = false;
-        write(note);
-      } else {
-        giveUp(e);
-      }
-    }
+    byte[] bytes = note.vote().encode(out).toArray();
+    memory.write(bytes);
+    copier.execute(() -> copy.write(bytes));
+    held = Optional.of(new Note(note.epoch(), note.vote(), bootMs));
   }
 
   /** As a reboot does. */
   public void erase() {
     held = Optional.empty();
-    name.delete();
+    memory.name.delete();
+    copy.name.delete();
   }
 
   @Override
   public String toString() {
-    return name.path().toString();
+    return source.name.path().toString();
   }
 
   private static long uptimeMs() {
@@ -112,10 +119,5 @@ public final class SharedVoteTrace implements VoteTrace {
     } catch (IOException _) {
       return new SecureRandom().nextLong();
     }
-  }
-
-  private void giveUp(IOException cause) {
-    LOG.log(Level.WARNING, "the next start may be as after a reboot: " + cause);
-    hasFailed = true;
   }
 }
