@@ -35,6 +35,7 @@ import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.feed.AgedCuts;
+import tollgate.validator.feed.Clearing;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Feeder;
@@ -64,6 +65,7 @@ final class Epoch implements Feeder.Origin {
       PastCuts pastCuts,
       CutAge cutAge,
       AgedCuts agedCuts,
+      Clearing clearing,
       CutHold cutHold,
       Lane lane,
       Freshness freshness,
@@ -336,7 +338,7 @@ final class Epoch implements Feeder.Origin {
   }
 
   private boolean mayHold() {
-    return !lasting.keeper().history.ration().isNearlyShort();
+    return !lasting.clearing().givesUp(Clearing.Step.HOLDS);
   }
 
   private void holdHistory() {

@@ -57,6 +57,7 @@ import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
 import tollgate.validator.feed.AgedCuts;
+import tollgate.validator.feed.Clearing;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.FeedPage;
@@ -183,6 +184,7 @@ public final class Validator implements Network.Receiver {
     var cuts =
         new KeptCuts(
             host, settings.retention().isArchive(), keeper.history, executor::executedHeight);
+    var clearing = new Clearing(loop, cuts, keeper.history);
     lasting =
         new Epoch.Lasting(
             settings,
@@ -195,7 +197,13 @@ public final class Validator implements Network.Receiver {
             new PastCuts(host.disk()),
             new CutAge(loop, settings.snapshotIntervalMs()),
             new AgedCuts(
-                loop, cuts, keeper.history, settings.retention(), settings.snapshotIntervalMs()),
+                loop,
+                cuts,
+                keeper.history,
+                clearing,
+                settings.retention(),
+                settings.snapshotIntervalMs()),
+            clearing,
             cutHold,
             lane,
             freshness,
@@ -631,7 +639,9 @@ public final class Validator implements Network.Receiver {
     feeder.tick();
     keeper.leaps.tick();
     epoch.peers().setMayHurry(lane.isEasy());
-    keeper.snapshots.tick(keeper.history.ration().isShort(), keeper.history.ration().isCramped());
+    keeper.snapshots.tick(
+        lasting.clearing().givesUp(Clearing.Step.OLDER_SNAPSHOT),
+        keeper.history.ration().isCramped());
     // Old receipts can wait while the core is needed to reach the present.
     boolean keepsUp = freshness.isNearPresent() && !progress.isTrailing();
     keeper.history.tick(/* mayScrub= */ keepsUp);
@@ -639,6 +649,7 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.setPressed(executor.waitedMicros() > Progress.LEVEL_MICROS);
     keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
     epoch.tick();
+    lasting.clearing().tick();
     readiness.tick(status().forOperators(phase()));
   }
 

@@ -8,10 +8,11 @@ import tollgate.validator.history.History;
 import tollgate.validator.history.Retention;
 
 /**
- * Keeps each cut for as long as its receipts, and gives up the oldest first on a short disk.
+ * Keeps each cut for as long as its receipts, unless the {@link Clearing} gives it up.
  *
  * <p>A start reads all that the ordering holds, so a voter's cuts move from there to the log of
- * cuts once they have aged. The ordering lets go of a cut only when that copy is durable. See
+ * cuts once they have aged. The ordering lets go of a cut only when that copy is durable. One that
+ * leaves the committee copies all the rest at once, before it is fed any later cut. See
  * journal/keeping-cuts.md.
  */
 public final class AgedCuts {
@@ -21,6 +22,7 @@ public final class AgedCuts {
   private final Loop loop;
   private final KeptCuts kept;
   private final History history;
+  private final Clearing clearing;
   private final Retention retention;
   private final long intervalMicros;
   private long stepMicros = Long.MIN_VALUE;
@@ -30,43 +32,51 @@ public final class AgedCuts {
   private long copiedHeight = -1;
 
   private long savedHeight;
-  private boolean hasFiles = true;
+  private boolean isBusy;
 
   public AgedCuts(
-      Loop loop, KeptCuts kept, History history, Retention retention, long snapshotIntervalMs) {
+      Loop loop,
+      KeptCuts kept,
+      History history,
+      Clearing clearing,
+      Retention retention,
+      long snapshotIntervalMs) {
     this.loop = loop;
     this.kept = kept;
     this.history = history;
+    this.clearing = clearing;
     this.retention = retention;
     this.intervalMicros = snapshotIntervalMs * 1000;
   }
 
   /** The height up to which the ordering need not keep cuts for history's sake. */
   public long spareHeight() {
-    return kept.isInUse() || history.ration().isShort() || (isCrowded() && !hasFiles)
+    return kept.isInUse() || !retention.hasCuts() || clearing.givesUp(Clearing.Step.RECENT_CUTS)
         ? Long.MAX_VALUE
         : savedHeight;
   }
 
   /** Call it often, while the origin can read every cut that it has. */
   public void tick(Feeder.Origin origin, long agedHeight) {
-    if (loop.nowMicros() < stepMicros || kept.keepsAll()) {
+    if (isBusy || (!kept.isOwed() && (loop.nowMicros() < stepMicros || kept.keepsAll()))) {
       return;
     }
-    stepMicros = Long.MAX_VALUE;
+    isBusy = true;
     long lowHeight = history.coverage().low();
-    boolean isCrowded = isCrowded();
-    boolean givesWay = isCrowded && !kept.isArchive();
     loop.work(
         Loop.Worker.BULK,
-        () -> kept.trim(lowHeight, givesWay),
-        left -> {
-          hasFiles = left.hasFiles() && !kept.isArchive();
-          copiedHeight = Math.max(copiedHeight, Math.max(left.endHeight(), lowHeight) - 1);
-          if (isCrowded || kept.isInUse()) {
+        () -> {
+          if (!retention.hasCuts()) {
+            kept.dropOldest();
+          }
+          return kept.trim(lowHeight);
+        },
+        endHeight -> {
+          copiedHeight = Math.max(copiedHeight, Math.max(endHeight, lowHeight) - 1);
+          if (isCrowded() || kept.isInUse()) {
             rest();
           } else {
-            copy(origin, agedHeight);
+            copy(origin, kept.isOwed() ? kept.owedHeight() : agedHeight);
           }
         });
   }
@@ -105,7 +115,7 @@ public final class AgedCuts {
 
   private void saveIfDue() {
     long height = copiedHeight;
-    if (height <= savedHeight || loop.nowMicros() < saveMicros) {
+    if (height <= savedHeight || (loop.nowMicros() < saveMicros && !kept.isOwed())) {
       rest();
       return;
     }
@@ -120,10 +130,14 @@ public final class AgedCuts {
   }
 
   private void rest() {
+    isBusy = false;
+    if (savedHeight >= kept.owedHeight() || isCrowded()) {
+      kept.onPaid();
+    }
     stepMicros = loop.nowMicros() + intervalMicros / STEPS_PER_INTERVAL;
   }
 
   private boolean isCrowded() {
-    return !retention.hasCuts() || history.ration().isNearlyShort();
+    return !retention.hasCuts() || clearing.givesUp(Clearing.Step.OLD_CUTS);
   }
 }

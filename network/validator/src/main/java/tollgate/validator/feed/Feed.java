@@ -195,7 +195,7 @@ public final class Feed implements Ordering {
   }
 
   private boolean hasRoom() {
-    return tipHeight() - application.executedHeight() < AHEAD_CUTS_MAX;
+    return !kept.isOwed() && tipHeight() - application.executedHeight() < AHEAD_CUTS_MAX;
   }
 
   private void tick() {

@@ -37,9 +37,6 @@ public final class KeptCuts {
   /** Marks a log that a voter began with its own cuts, and that no source need make whole. */
   private static final String OWN = "own-cuts";
 
-  /** What a log has left. */
-  record Left(long endHeight, boolean hasFiles) {}
-
   private final Loop loop;
   private final Disk disk;
   private final boolean isArchive;
@@ -75,6 +72,10 @@ public final class KeptCuts {
 
   private boolean keepsAll;
   private boolean isFed;
+
+  /** Up to here, cuts may lie only in the files of ended epochs. A log takes none below its end. */
+  private long owedHeight = -1;
+
   private Optional<GapFiller> votersFiller = Optional.empty();
 
   public KeptCuts(Host host, boolean isArchive, History history, LongSupplier executedHeight) {
@@ -98,6 +99,11 @@ public final class KeptCuts {
   }
 
   public void onEpochBegun(List<Handover> earlier, boolean isFollower) {
+    if (isFollower && !isInUse() && !earlier.isEmpty()) {
+      owedHeight = earlier.getLast().last().height();
+    } else if (!isFollower) {
+      owedHeight = -1;
+    }
     handovers = earlier;
     logWhatHasRun();
     unrun.clear();
@@ -269,15 +275,23 @@ public final class KeptCuts {
     change(() -> log.fill(new CutFile.Chunk(page.fromHeight(), page.cuts())), done);
   }
 
-  /** For the bulk worker: deletes the cuts below a height, and the next file if it gives way. */
-  Left trim(long lowHeight, boolean givesWay) {
+  /** For the bulk worker: deletes the cuts below a height. Returns the first above all the rest. */
+  long trim(long lowHeight) {
     if (!isArchive) {
       log.pruneBelow(lowHeight);
     }
-    if (givesWay) {
-      log.dropOldest();
+    return log.endHeight();
+  }
+
+  /**
+   * For the bulk worker: deletes a file, unless it is an archive's. Returns whether more can go.
+   */
+  boolean dropOldest() {
+    if (isArchive) {
+      return false;
     }
-    return new Left(log.endHeight(), log.firstAbove(0).isPresent());
+    log.dropOldest();
+    return log.firstAbove(0).isPresent();
   }
 
   /** For the bulk worker. */
@@ -310,7 +324,20 @@ public final class KeptCuts {
 
   /** Whether every cut goes to the log as it comes. */
   boolean isInUse() {
-    return isFed || keepsAll;
+    return (isFed || keepsAll) && !isOwed();
+  }
+
+  /** Whether a feed must wait, until the cuts from its time as a voter are in the log. */
+  boolean isOwed() {
+    return owedHeight >= 0;
+  }
+
+  long owedHeight() {
+    return owedHeight;
+  }
+
+  void onPaid() {
+    owedHeight = -1;
   }
 
   private void logWhatHasRun() {

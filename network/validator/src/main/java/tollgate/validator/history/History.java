@@ -99,7 +99,7 @@ public final class History {
   public void open() {
     change(shelf::open, () -> {});
     if (ration.open()) {
-      extend(List.of());
+      measure(() -> {});
     }
   }
 
@@ -129,8 +129,18 @@ public final class History {
     // An operator may make room while no height comes.
     if (ration.isDeepInDebt() && loop.nowMicros() >= nextMeasureMicros) {
       nextMeasureMicros = loop.nowMicros() + MEASURE_MICROS;
-      extend(List.of());
+      measure(() -> {});
     }
+  }
+
+  /** Brings the {@link #ration} up to date, behind all jobs that are queued. */
+  public void measure(Runnable done) {
+    add(List.of(), /* isRationed= */ true, () -> {}, done);
+  }
+
+  /** Deletes the oldest file of receipts, unless it is still promised or held, and measures. */
+  public void dropOldest(Runnable done) {
+    add(List.of(), /* isRationed= */ true, shelf::dropOldest, done);
   }
 
   /** Whether what is lacking may yet come from our own disk. */
@@ -324,7 +334,6 @@ public final class History {
         added -> {
           note(added.kept());
           ration.onMeasured(added.usage(), added.grownBytes(), isRationed);
-          shelf.setDiskShort(ration.isShort());
           done.run();
         });
   }

@@ -47,11 +47,9 @@ public record Retention(long keepMsMin, long budgetBytes, boolean isPruned, bool
     return volume.bytes() >= volumeBytes();
   }
 
-  /** A short disk has no room for the budget, and keeps only the newest. */
-  boolean mayPrune(Span oldestVolume, Coverage kept, boolean isDiskShort) {
-    return isPruned
-        && (isDiskShort || kept.bytes() > budgetBytes)
-        && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
+  /** Whether a volume may go, to keep to the budget or to make room on a short disk. */
+  boolean mayPrune(Span oldestVolume, Coverage kept) {
+    return isPruned && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
   }
 
   /** The spans under which more would be kept if it were here, newest first. */

@@ -51,7 +51,6 @@ final class Shelf {
 
   private volatile boolean packs;
   private volatile Predicate<Votes> isCertificate = _ -> false;
-  private volatile boolean isDiskShort;
   private volatile long heldFromHeight = Long.MAX_VALUE;
 
   Shelf(Disk disk, Retention retention, long salt) {
@@ -197,11 +196,6 @@ final class Shelf {
   }
 
   /** Any thread may call this. */
-  void setDiskShort(boolean now) {
-    isDiskShort = now;
-  }
-
-  /** Any thread may call this. */
   void holdFrom(long height) {
     heldFromHeight = height;
   }
@@ -219,7 +213,9 @@ final class Shelf {
     if (coverage.spans().size() == 1 && coverage.low() == 0) {
       settled.clear();
     }
-    prune();
+    while (coverage.bytes() > retention.budgetBytes() && mayDropOldest()) {
+      dropOldest();
+    }
     catalogs.advance(record.receipts().size());
   }
 
@@ -253,18 +249,23 @@ final class Shelf {
     catalogs.onSealed(volume);
   }
 
-  private void prune() {
-    while (byLowHeight.size() > 1) {
+  /** Deletes the oldest volume, unless it is still promised or held. */
+  void dropOldest() {
+    if (mayDropOldest()) {
       Volume oldest = byLowHeight.firstEntry().getValue();
-      if (oldest.span().high() >= heldFromHeight
-          || !retention.mayPrune(oldest.span(), coverage, isDiskShort)) {
-        return;
-      }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());
       settled.raiseTo(prunedHeight);
       takeOff(oldest);
       oldest.delete();
     }
+  }
+
+  private boolean mayDropOldest() {
+    if (byLowHeight.size() <= 1) {
+      return false;
+    }
+    Span oldest = byLowHeight.firstEntry().getValue().span();
+    return oldest.high() < heldFromHeight && retention.mayPrune(oldest, coverage);
   }
 
   /** A power cut may bring back a deleted volume, beside the one that replaced it. */

@@ -267,7 +267,7 @@ class ShelfTest {
     Span old = new Span(1, 9, 0, 1, Hash.ZERO, 1 << 20);
     Coverage flood = Coverage.NONE.with(new Span(1, 99, 0, 3_599_000, Hash.ZERO, 1L << 40));
 
-    assertThat(Retention.STANDARD.mayPrune(old, flood, /* isDiskShort= */ true)).isFalse();
+    assertThat(Retention.STANDARD.mayPrune(old, flood)).isFalse();
     assertThat(Retention.STANDARD.unfinished(flood)).hasSize(1);
     assertThat(filled(disk, new Retention(1, 4_000).withoutPruning()).coverage().isWhole())
         .isTrue();

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
@@ -26,7 +27,9 @@ import tollgate.protocol.CommitteeDifference;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Window;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.IntentSearch;
 import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
 import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
@@ -131,6 +134,31 @@ final class RunningHandoverTest {
     rig.awaitEpoch(2);
     assertThat(leaver.metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
     rig.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 20_000, 150_000, 1_000_000})
+  void aLeaverKeepsItsLastCutsThoughItsPowerFails(long cutAfterMicros) {
+    EpochRig rig = new EpochRig(3, 5);
+    rig.leaversFollow = true;
+    rig.world.runFor(6 * SECOND);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
+    rig.await("it has left", () -> rig.at(4).epoch() == 1);
+    List<Hash> ids = List.copyOf(rig.saved.keySet());
+    if (cutAfterMicros >= 0) {
+      rig.world.runFor(cutAfterMicros);
+      rig.at(4).losePower();
+      rig.at(4).start();
+    }
+    rig.world.runFor(20 * SECOND);
+
+    for (Hash id : ids) {
+      List<Answer<IntentSearch.Findings>> answers = new ArrayList<>();
+      rig.at(4).validator().intents(List.of(id), answers::add);
+      rig.await("it answers", () -> !answers.isEmpty());
+      var findings = ((Answer.Given<IntentSearch.Findings>) answers.getFirst()).value();
+      assertThat(findings.byId().get(id)).isInstanceOf(IntentSearch.Found.class);
+    }
   }
 
   /** Those who return are no quorum of the old epoch, and no one tells them that it has ended. */

@@ -168,6 +168,53 @@ class SmallDiskTest {
     usual.assertHasAllSaved(0);
   }
 
+  /** Receipts are promised for 5 s here, and one file of cuts is more than the shortage. */
+  @Test
+  void aSuddenShortageTakesNoReceiptWhileCutsCanEndIt() {
+    Rig brief = withOldReceipts();
+    List<String> receipts = brief.files(3, "history-");
+    List<String> cuts = brief.files(3, "feed-");
+
+    takePastTheMark(brief, 3, 10_000);
+    brief.world.runFor(3 * SECOND);
+
+    assertThat(brief.files(3, "feed-")).doesNotContain(cuts.getFirst());
+    assertThat(brief.at(3).status().history().low()).isZero();
+    assertThat(brief.files(3, "history-")).contains(receipts.getFirst());
+  }
+
+  @Test
+  void receiptsGoOneFileAtATimeAndOnlyUntilTheShortageEnds() {
+    Rig brief = withOldReceipts();
+    MemoryDisk disk = brief.member(3).disk();
+    List<String> receipts = brief.files(3, "history-");
+
+    disk.setCapacityBytes(disk.sizeBytes() + 300_000);
+    brief.await("receipts go", () -> brief.at(3).status().history().low() > 0);
+    assertThat(brief.files(3, "feed-")).isEmpty();
+    assertThat(brief.files(3, "snapshot-")).hasSize(1);
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    brief.world.runFor(3 * SECOND);
+
+    assertThat(brief.files(3, "history-")).containsAll(receipts.subList(1, 3));
+  }
+
+  /** Several files of them are past their time, and fit the budget. */
+  private static Rig withOldReceipts() {
+    Rig brief = new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(5_000, 16 << 20)));
+    brief.deploy(0, brief.deployments.run(printer(5_500), 0, brief.window(30_000)));
+    brief.deploy(0, brief.deployments.run(printer(5_500), 1, brief.window(30_000)));
+    brief.payFor(30);
+    return brief;
+  }
+
+  /** As another program's file does. */
+  private static void takePastTheMark(Rig rig, int member, long bytes) {
+    MemoryDisk disk = rig.member(member).disk();
+    long markBytes = (2 * disk.sizeBytes() - rig.at(member).status().history().bytes()) / 3;
+    disk.setCapacityBytes(disk.sizeBytes() + markBytes - bytes);
+  }
+
   @Test
   void aSmallGapIsMendedWithNoSpaceToSpare() {
     rig.payFor(5);
