@@ -21,7 +21,6 @@ import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Profile;
-import tollgate.machine.value.Value;
 
 /**
  * Finds the contracts with deadlines that calls lead to beyond their imports: through open names,
@@ -41,12 +40,14 @@ public final class Leads {
   private record Start(Hash program, List<Hash> labelKeys) {}
 
   private final State state;
+  private final Declarations declarations;
   private final Function<Bytes, List<Hash>> importsIn;
   private final Map<Start, List<Author>> known = new HashMap<>();
   private long ticksLeft = TICKS_MAX;
 
   Leads(State state, Function<Bytes, List<Hash>> importsIn) {
     this.state = state;
+    this.declarations = new Declarations(state);
     this.importsIn = importsIn;
   }
 
@@ -57,7 +58,7 @@ public final class Leads {
       return List.of();
     }
     return known.computeIfAbsent(
-        new Start(program.hash(), labelKeys), _ -> new Search().from(labelKeys, opens));
+        new Start(program.hash(), labelKeys), _ -> new Search().from(labelKeys, program));
   }
 
   private final class Search {
@@ -68,9 +69,9 @@ public final class Leads {
     private long loadTicks = state.ticks();
     private int visits;
 
-    List<Author> from(List<Hash> labelKeys, List<Header.Open> opens) {
+    List<Author> from(List<Hash> labelKeys, VerifiedProgram program) {
       followImports(labelKeys, /* areCallsOwn= */ true);
-      followOpenNames(opens);
+      followOpenNames(program);
       while (!due.isEmpty() && found.size() < CONTRACTS_MAX && hasTime()) {
         visit(due.remove());
       }
@@ -87,7 +88,7 @@ public final class Leads {
         state.intents().find(contract.id()).ifPresent(this::followImportsIn);
       }
       if (profile.outlets().later() != Reach.NONE) {
-        followOpenNames(contract.code().program().program().header().opens());
+        followOpenNames(contract.code().program());
       }
     }
 
@@ -109,11 +110,12 @@ public final class Leads {
       }
     }
 
-    private void followOpenNames(List<Header.Open> opens) {
-      for (int i = 0; i < opens.size() && mayLook(); i++) {
-        // A name is hashed for each of its ports, and may be as long as a program.
-        long nameTicks = Value.of(opens.get(i).name()).bytes();
-        for (Port.Id port : OpenWays.portsOf(opens.get(i))) {
+    private void followOpenNames(VerifiedProgram program) {
+      List<Declarations.Declared> declared = declarations.of(program);
+      for (int i = 0; i < declared.size() && mayLook(); i++) {
+        // A name may be as long as a program.
+        long nameTicks = declared.get(i).bytes();
+        for (Port.Id port : declared.get(i).ports()) {
           ticksLeft -= nameTicks;
           if (!mayLook() || state.space().channel(port).anyWaiting(this::isLastToReach)) {
             return;

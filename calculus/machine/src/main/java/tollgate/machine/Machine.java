@@ -16,7 +16,6 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
-import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
@@ -324,26 +323,9 @@ public final class Machine {
         .toList();
   }
 
-  /**
-   * Whether something waits on an open name under another shape than this declaration's. It is
-   * empty if {@link #loadTicks} passes a mark before that is known.
-   */
-  public Optional<Boolean> conflicts(Header.Open declared, long loadTicksMax) {
-    Hash name = Port.Id.of(Value.of(declared.name()), 0).name();
-    boolean conflicts = false;
-    for (int arity = 0; arity <= Limits.ARITY_MAX; arity++) {
-      if (state.ticks() > loadTicksMax) {
-        return Optional.empty();
-      }
-      conflicts |=
-          state.space().hasOtherShape(new Port.Id(name, arity), declared.type().shape(arity));
-    }
-    return Optional.of(conflicts);
-  }
-
-  /** Whether a message on one of these could reach a deadline, or that is not known by a mark. */
-  public boolean leadToDeadlines(List<Header.Open> opens, long loadTicksMax) {
-    return new OpenWays(state, loadTicksMax).leadToDeadlines(opens);
+  /** For one merge. */
+  public Declarations declarations() {
+    return new Declarations(state);
   }
 
   /** A fresh ration of searches, given how to read the label keys of an intent's imports. */

@@ -6,13 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import tollgate.codec.Hash;
-import tollgate.kernel.Header;
 import tollgate.machine.flow.Outlets.Reach;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.State;
 import tollgate.machine.value.Code;
-import tollgate.machine.value.Value;
 
 /**
  * One search for deadlines behind some open names: in the programs that listen there now, and in
@@ -23,19 +21,21 @@ final class OpenWays {
   static final int VISITS_MAX = 256;
 
   private final State state;
+  private final Declarations declarations;
   private final long loadTicksMax;
-  private final Deque<Header.Open> due = new ArrayDeque<>();
+  private final Deque<Declarations.Declared> due = new ArrayDeque<>();
   private final Set<Hash> programs = new HashSet<>();
   private int visits;
 
-  OpenWays(State state, long loadTicksMax) {
+  OpenWays(State state, Declarations declarations, long loadTicksMax) {
+    this.declarations = declarations;
     this.state = state;
     this.loadTicksMax = loadTicksMax;
   }
 
-  boolean leadToDeadlines(List<Header.Open> opens) {
+  boolean leadToDeadlines(List<Declarations.Declared> opens) {
     for (due.addAll(opens); !due.isEmpty(); ) {
-      for (Port.Id port : portsOf(due.remove())) {
+      for (Port.Id port : due.remove().ports()) {
         if (givesUp() || state.space().channel(port).anyWaiting(this::leadsToDeadlines)) {
           return true;
         }
@@ -44,16 +44,11 @@ final class OpenWays {
     return false;
   }
 
-  static List<Port.Id> portsOf(Header.Open open) {
-    Value name = Value.of(open.name());
-    return open.type().shapes().stream().map(it -> Port.Id.of(name, it.arity())).toList();
-  }
-
   private boolean leadsToDeadlines(Continuation listener) {
     Code code = listener.author().code();
     Reach reach = code.profile().outlets().later();
     if (reach == Reach.DECLARED && programs.add(code.programHash())) {
-      due.addAll(code.program().program().header().opens());
+      due.addAll(declarations.of(code.program()));
     }
     return givesUp()
         || reach == Reach.ANY

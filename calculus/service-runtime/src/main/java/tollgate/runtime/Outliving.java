@@ -1,7 +1,6 @@
 package tollgate.runtime;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -49,7 +48,7 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
       return Value.Items.UNIT;
     }
     Value[] locals =
-        IntStream.of(all.get(index).locals()).mapToObj(it -> frame.slots[it]).toArray(Value[]::new);
+        all.get(index).locals().stream().map(it -> frame.slots[it]).toArray(Value[]::new);
     Value kept = Value.Items.tuple(locals);
     boolean canBeKept =
         kept.size() <= LOCALS_BYTES_MAX && Stream.of(locals).noneMatch(Stack.class::isInstance);
@@ -74,9 +73,9 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
       OwedElse place = all.get((int) ((Value.Int) origin[1]).value());
       Value[] slots = new Value[place.setter().slots()];
       Value[] locals = ((Value.Items) origin[2]).items();
-      int[] used = place.locals();
+      List<Integer> used = place.locals();
       for (int i = 0; i < locals.length; i++) {
-        slots[used[i]] = locals[i];
+        slots[used.get(i)] = locals[i];
       }
       return of(place, new Frame(slots, Scope.addressOf(origin[3])));
     }
@@ -114,7 +113,7 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
   }
 
   private static Outliving of(OwedElse place, Frame frame) {
-    boolean hasLocals = IntStream.of(place.locals()).allMatch(it -> frame.slots[it] != null);
+    boolean hasLocals = place.locals().stream().allMatch(it -> frame.slots[it] != null);
     return hasLocals && (place.onlyTells() || (place.renews() && !place.skipsCode()))
         ? new Outliving(place, frame, !place.onlyTells())
         : withNoElse(!place.onlyTells());

@@ -3,18 +3,20 @@ package tollgate.state;
 import static tollgate.merge.Ruling.Plain.ACCEPT;
 import static tollgate.merge.Ruling.Plain.DELAY;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
-import tollgate.kernel.Header;
-import tollgate.kernel.Shape;
+import tollgate.machine.Declarations;
+import tollgate.machine.Declarations.Declared;
 import tollgate.machine.Machine;
 import tollgate.machine.Ways;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Port;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Refusal;
 
@@ -45,23 +47,25 @@ final class OpenNames {
       new Refusal.NoRoom("reading all that waits on the open names that this program declares");
 
   private final Machine machine;
+  private final Declarations declarations;
   private final boolean isLimited;
   private final boolean knowsWays;
-  // The types that this cut's accepted deployments give to open names, by name and arity.
-  private final Map<Data, Map<Integer, Shape>> declared = new TreeMap<>();
-  private final Set<Data> lookedAt = new TreeSet<>();
+  // The keys of the shapes that this cut's accepted deployments give to open names.
+  private final Map<Port.Id, Hash> declared = new HashMap<>();
+  private final Set<Hash> lookedAt = new HashSet<>();
   // Those that this cut's accepted programs with deadlines declare. They have yet to listen.
-  private final Set<Data> timed = new TreeSet<>();
+  private final Set<Hash> timed = new HashSet<>();
   private final long[] ticksUsed = new long[2];
 
   OpenNames(Books books) {
     this.machine = books.machine();
+    this.declarations = machine.declarations();
     this.isLimited = books.has(LIMITS_LOADS);
     this.knowsWays = books.has(Ways.ARE_KNOWN);
   }
 
   Ruling examine(Candidate candidate) {
-    List<Header.Open> opens = opensOf(candidate);
+    List<Declared> opens = opensOf(candidate);
     int share = candidate.cutsWaited() == 0 ? 0 : 1;
     Refusal ifTimed =
         knowsWays && !opens.isEmpty() ? LateCalls.refusalByOpenNames(candidate) : null;
@@ -76,7 +80,7 @@ final class OpenNames {
       ticksUsed[share] += SEARCH_TICKS;
       boolean isTimed =
           opens.stream().anyMatch(open -> timed.contains(open.name()))
-              || machine.leadToDeadlines(opens, start + PROGRAM_TICKS_MAX);
+              || declarations.leadToDeadlines(opens, start + PROGRAM_TICKS_MAX);
       ruling = isTimed ? new Ruling.Refuse(ifTimed) : ACCEPT;
     }
     ticksUsed[share] += machine.loadTicks() - start;
@@ -84,34 +88,34 @@ final class OpenNames {
   }
 
   void onAccepted(Candidate candidate) {
-    for (Header.Open open : opensOf(candidate)) {
+    for (Declared open : opensOf(candidate)) {
       if (candidate.need() != null && candidate.need().profile().hasDeadlines()) {
         timed.add(open.name());
       }
-      for (Shape shape : open.type().shapes()) {
-        declared.computeIfAbsent(open.name(), _ -> new TreeMap<>()).put(shape.arity(), shape);
-      }
+      open.ports().forEach(port -> declared.put(port, declarations.shapeKeyOf(open, port)));
     }
   }
 
-  private Ruling examine(List<Header.Open> opens, long loadTicksMax) {
-    for (Header.Open open : opens) {
-      Optional<Boolean> conflicts = machine.conflicts(open, loadTicksMax);
+  private Ruling examine(List<Declared> opens, long loadTicksMax) {
+    for (Declared open : opens) {
+      Optional<Boolean> conflicts = declarations.conflicts(open, loadTicksMax);
       if (conflicts.isEmpty()) {
         return new Ruling.Refuse(TOO_HEAVY);
       }
       lookedAt.add(open.name());
       if (conflicts.get() || conflictsWithinCut(open)) {
-        return new Ruling.Refuse(new Refusal.TypeConflict(describe(open.name())));
+        return new Ruling.Refuse(new Refusal.TypeConflict(describe(open.open().name())));
       }
     }
     return ACCEPT;
   }
 
-  private boolean conflictsWithinCut(Header.Open open) {
-    Map<Integer, Shape> earlier = declared.getOrDefault(open.name(), Map.of());
-    return open.type().shapes().stream()
-        .anyMatch(shape -> !earlier.getOrDefault(shape.arity(), shape).equals(shape));
+  private boolean conflictsWithinCut(Declared open) {
+    return open.ports().stream()
+        .anyMatch(
+            port ->
+                declared.containsKey(port)
+                    && !declarations.shapeKeyOf(open, port).equals(declared.get(port)));
   }
 
   private static String describe(Data openName) {
@@ -120,7 +124,7 @@ final class OpenNames {
         : "an open name";
   }
 
-  private static List<Header.Open> opensOf(Candidate candidate) {
-    return candidate.call().program().program().header().opens();
+  private List<Declared> opensOf(Candidate candidate) {
+    return declarations.of(candidate.call().program());
   }
 }

@@ -2,7 +2,9 @@ package tollgate.kernel.service;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Program;
@@ -15,9 +17,38 @@ import tollgate.kernel.Program;
  * @param onlyTells whether its {@code else} adds nothing but events to what the end does
  * @param renews whether it sets, from a stack, the timer that runs it
  * @param skipsCode whether its {@code else} may leave out other code, or change what that reads
+ * @param stepsToTell the steps of one that only tells, but for those of long events
+ * @param locals the slots of the setter's locals that the {@code else} uses, in order
  */
 public record OwedElse(
-    Term.Schedule timer, Routine setter, boolean onlyTells, boolean renews, boolean skipsCode) {
+    Term.Schedule timer,
+    Routine setter,
+    boolean onlyTells,
+    boolean renews,
+    boolean skipsCode,
+    long stepsToTell,
+    List<Integer> locals) {
+  /** What holds of a term and all within it. */
+  private static final class Summary {
+    final BitSet used = new BitSet();
+    final BitSet bound = new BitSet();
+    boolean keepsNothing = true;
+    boolean steers;
+    long steps;
+
+    void add(Summary part) {
+      used.or(part.used);
+      bound.or(part.bound);
+      keepsNothing &= part.keepsNothing;
+      steers |= part.steers;
+      steps += part.steps;
+    }
+
+    List<Integer> locals() {
+      return used.stream().filter(it -> !bound.get(it)).boxed().toList();
+    }
+  }
+
   /** Those of a checked service, but for {@code on end}, whose timers take their else at once. */
   public static List<OwedElse> in(Program program) {
     Service service = Objects.requireNonNull(program.service());
@@ -51,15 +82,43 @@ public record OwedElse(
     Set<Term> followed = Returns.seen(program, true);
     List<OwedElse> all = new ArrayList<>();
     for (int i = 0; i < routines.size(); i++) {
+      Map<Term, Summary> elses = new IdentityHashMap<>();
+      summarise(routines.get(i).body(), endSeesCells, new Summary(), elses);
       for (Term.Schedule it : timers.get(i)) {
         boolean renews = it.fuel() != null && runs.get(it.method()).get(i);
-        List<Term> parts = Subterms.of(Objects.requireNonNull(it.otherwise()));
-        boolean onlyTells = parts.stream().allMatch(x -> keepsNothing(x, endSeesCells));
-        boolean skipsCode = followed.contains(it) && parts.stream().anyMatch(OwedElse::steers);
-        all.add(new OwedElse(it, routines.get(i), onlyTells, renews, skipsCode));
+        Summary of = Objects.requireNonNull(elses.get(it));
+        boolean skipsCode = followed.contains(it) && of.steers;
+        all.add(
+            new OwedElse(
+                it, routines.get(i), of.keepsNothing, renews, skipsCode, of.steps, of.locals()));
       }
     }
     return all;
+  }
+
+  /** Adds a term to a summary, and notes that of each timer's {@code else}, in one walk. */
+  private static void summarise(
+      Term term, boolean endSeesCells, Summary all, Map<Term, Summary> elses) {
+    List<Term> parts = Subterms.parts(term);
+    if (term instanceof Term.Schedule timer && timer.otherwise() != null) {
+      Summary own = new Summary();
+      summarise(timer.otherwise(), endSeesCells, own, elses);
+      elses.put(timer, own);
+      all.add(own);
+      parts = parts.subList(0, parts.size() - 1);
+    }
+    parts.forEach(it -> summarise(it, endSeesCells, all, elses));
+    all.keepsNothing &= keepsNothing(term, endSeesCells);
+    all.steers |= steers(term);
+    switch (term) {
+      case Term.Apply it -> all.steps += Prices.steps(it.op());
+      case Term.Local it -> all.used.set(it.slot());
+      case Term.Assign(_, Term.Local it, _) -> all.used.set(it.slot());
+      case Term.Schedule it when it.fuel() instanceof Term.Local fuel -> all.used.set(fuel.slot());
+      case Term.Let it -> mark(it.binder(), all.bound);
+      case Term.Each it -> mark(it.binder(), all.bound);
+      default -> {}
+    }
   }
 
   /** If so, what an {@code else} would have refunded could be paid to another. */
@@ -83,31 +142,6 @@ public record OwedElse(
 
   public Term otherwise() {
     return Objects.requireNonNull(timer.otherwise());
-  }
-
-  /** The steps of one that only tells, but for those of long events. */
-  public long stepsToTell() {
-    return Subterms.of(otherwise()).stream()
-        .mapToLong(it -> it instanceof Term.Apply apply ? Prices.steps(apply.op()) : 0)
-        .sum();
-  }
-
-  /** The slots of the setter's locals that the {@code else} uses, in order. */
-  public int[] locals() {
-    BitSet used = new BitSet();
-    BitSet bound = new BitSet();
-    for (Term term : Subterms.of(otherwise())) {
-      switch (term) {
-        case Term.Local it -> used.set(it.slot());
-        case Term.Assign(_, Term.Local it, _) -> used.set(it.slot());
-        case Term.Schedule it when it.fuel() instanceof Term.Local fuel -> used.set(fuel.slot());
-        case Term.Let it -> mark(it.binder(), bound);
-        case Term.Each it -> mark(it.binder(), bound);
-        default -> {}
-      }
-    }
-    used.andNot(bound);
-    return used.stream().toArray();
   }
 
   private static void mark(Binder binder, BitSet slots) {

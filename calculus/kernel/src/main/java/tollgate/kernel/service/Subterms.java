@@ -2,7 +2,6 @@ package tollgate.kernel.service;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Walks checked code. */
@@ -46,6 +45,11 @@ public final class Subterms {
   }
 
   private static List<Term> and(List<Term> terms, @Nullable Term last) {
-    return Stream.concat(terms.stream(), Stream.ofNullable(last)).toList();
+    if (last == null) {
+      return terms;
+    }
+    List<Term> all = new ArrayList<>(terms);
+    all.add(last);
+    return all;
   }
 }

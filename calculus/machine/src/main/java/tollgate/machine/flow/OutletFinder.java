@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,8 +36,8 @@ final class OutletFinder {
   private final List<Variable> data = new ArrayList<>();
 
   private final Map<Variable, List<Variable>> compounds = new HashMap<>();
-  private final List<Variable> sentByRoot = new ArrayList<>();
-  private final List<Variable> sentLater = new ArrayList<>();
+  private final Set<Variable> sentByRoot = new HashSet<>();
+  private final Set<Variable> sentLater = new HashSet<>();
   private final Set<Variable> heard = new HashSet<>();
   private boolean looksUp;
 
@@ -93,7 +94,7 @@ final class OutletFinder {
     return new Outlets(reachOf(sentByRoot, isUnknown), reachOf(sentLater, isUnknown));
   }
 
-  private Reach reachOf(List<Variable> sent, Predicate<Variable> isUnknown) {
+  private Reach reachOf(Set<Variable> sent, Predicate<Variable> isUnknown) {
     if (sent.stream().anyMatch(isUnknown)) {
       return Reach.ANY;
     }
@@ -114,8 +115,10 @@ final class OutletFinder {
     mayBeKnown.addAll(spread(declaredLiterals, it -> it.definition == null));
     mayBeKnown.addAll(spread(counters, it -> it.definition == null));
     Set<Data> ownForms = new TreeSet<>();
+    // Many names may have one definition, whose literals may be as long as the program.
+    Map<Expr.Apply, Boolean> hasOwnForm = new IdentityHashMap<>();
     for (Variable name : heard) {
-      if (name.definition instanceof Expr.Apply form) {
+      if (name.definition instanceof Expr.Apply form && hasOwnForm.put(form, true) == null) {
         ownForms.add(formOf(form));
       }
     }
@@ -126,7 +129,8 @@ final class OutletFinder {
       boolean isOwn =
           isPrivate.contains(channel)
               || heard.contains(channel)
-              || (channel.definition instanceof Expr.Apply form && ownForms.contains(formOf(form)));
+              || (channel.definition instanceof Expr.Apply form
+                  && hasOwnForm.computeIfAbsent(form, it -> ownForms.contains(formOf(it))));
       return isChosen
           ? !isOwn && (mayBeData.contains(channel) || !mayBeKnown.contains(channel))
           : asksForNames || (isCaller && !isOwn && mayBeData.contains(channel));

@@ -67,15 +67,20 @@ public final class Space {
   }
 
   /** Whether something waits on an open name under another shape. */
-  public boolean hasOtherShape(Port.Id id, Shape declared) {
+  public boolean hasOtherShape(Port.Id id, Port.OpenShape declared) {
     Channel channel = channel(id);
     if (channel.isEmpty()) {
       return false;
     }
     Hash filed = edition.has(FILES_SHAPES) ? channel.shapeKey() : null;
     return filed == null
-        ? !channel.shape(id).equals(declared)
-        : !filed.equals(pager.shared().keyOf(new Port.OpenShape(declared)));
+        ? !channel.shape(id).equals(declared.shape())
+        : !filed.equals(keyOf(declared));
+  }
+
+  /** The shape remembers it. */
+  public Hash keyOf(Port.OpenShape shape) {
+    return pager.shared().keyOf(shape);
   }
 
   /** The oldest of a deployment's receives, and of all that waits or is timed on its names. */
