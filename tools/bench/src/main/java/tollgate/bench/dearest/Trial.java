@@ -35,8 +35,14 @@ public final class Trial {
    * @param taken the entries that were not left for a later cut
    */
   public record Bill(
-      long tokens, long ticks, long nanos, long allocatedBytes, long receiptBytes, long taken) {
-    static final Bill NONE = new Bill(0, 0, 0, 0, 0, 0);
+      long tokens,
+      long ticks,
+      long nanos,
+      long allocatedBytes,
+      long receiptBytes,
+      long taken,
+      boolean leavesWork) {
+    static final Bill NONE = new Bill(0, 0, 0, 0, 0, 0, false);
 
     Bill plus(Bill other) {
       return new Bill(
@@ -45,7 +51,8 @@ public final class Trial {
           nanos + other.nanos,
           allocatedBytes + other.allocatedBytes,
           receiptBytes + other.receiptBytes,
-          taken + other.taken);
+          taken + other.taken,
+          other.leavesWork);
     }
   }
 
@@ -109,18 +116,18 @@ public final class Trial {
     for (int wave = 1; wave <= cutsMax && isBusy; wave++) {
       CheckedCut cut = Testbed.next(ledger, wave <= WAVES ? entries(wave) : List.of());
       ledger = testbed.prepared(ledger);
-      long allocated = THREADS.getCurrentThreadAllocatedBytes();
-      long nanos = THREADS.getCurrentThreadCpuTime();
-      Applied applied = ledger.apply(cut);
-      nanos = THREADS.getCurrentThreadCpuTime() - nanos;
-      allocated = THREADS.getCurrentThreadAllocatedBytes() - allocated;
-      bills.add(bill(cut, applied, nanos, allocated));
-      isBusy = wave < WAVES || applied.hasCarriedWork() || ledger.nextTimerMs().isPresent();
+      bills.add(billFor(cut, ledger));
+      isBusy = wave < WAVES || bills.getLast().leavesWork() || ledger.nextTimerMs().isPresent();
     }
     return bills;
   }
 
-  private static Bill bill(CheckedCut cut, Applied applied, long nanos, long allocatedBytes) {
+  static Bill billFor(CheckedCut cut, Ledger ledger) {
+    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+    long nanos = THREADS.getCurrentThreadCpuTime();
+    Applied applied = ledger.apply(cut);
+    nanos = THREADS.getCurrentThreadCpuTime() - nanos;
+    allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - allocatedBytes;
     long tokens = 0;
     long receiptBytes = 0;
     for (Receipt receipt : applied.receipts()) {
@@ -128,7 +135,14 @@ public final class Trial {
       receiptBytes += receipt.toBytes().length;
     }
     int taken = cut.entryCount() - applied.dropped().size();
-    return new Bill(tokens, applied.workTicks(), nanos, allocatedBytes, receiptBytes, taken);
+    return new Bill(
+        tokens,
+        applied.workTicks(),
+        nanos,
+        allocatedBytes,
+        receiptBytes,
+        taken,
+        applied.hasCarriedWork());
   }
 
   private boolean fits(VerifiedProgram program) {

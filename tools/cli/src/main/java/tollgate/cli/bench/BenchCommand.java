@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
       MergeCommand.class,
       CheckCommand.class,
       LedgerCommand.class,
-      DearestCommand.class
+      DearestCommand.class,
+      GrowthCommand.class
     })
 final class BenchCommand {}
