@@ -117,8 +117,9 @@ public record Growth(boolean isService, Set<Dimension> grown) {
   String serviceCall(int number) {
     return """
         param x: Bytes<20000>
+        purse wallet
         import service timers = "timers%d" from "timers.rho"
-        atomic { timers.go(false, x, [%s]) }"""
+        atomic as wallet { timers.go(false, x, [%s]) }"""
         .formatted(number, joined(30, ",", _ -> "true"));
   }
 

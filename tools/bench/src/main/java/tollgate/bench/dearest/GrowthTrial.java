@@ -96,15 +96,19 @@ public final class GrowthTrial {
   private IntFunction<Entry> service(Growth growth, int number) {
     String source = growth.service(number);
     VerifiedProgram service = prove(source, Imports.NONE);
-    Intent.Builder birth = Testbed.intent(service, 0, 1).arguments(List.of(new Data.Int(1)));
-    Intent born = birth.purse(birth.build().purses().getFirst()).build();
+    Intent born = withWallet(service, 0).arguments(List.of(new Data.Int(1))).build();
     setUp.add(Testbed.entry(born, service, 0));
     VerifiedProgram call = prove(growth.serviceCall(number), Imports.fromSources(_ -> source));
     Import pin = new Import(Testbed.addressOf(0), "timers" + number, born.id());
     return payer -> {
-      Intent.Builder intent = Testbed.intent(call, payer, 2).importing(pin);
+      Intent.Builder intent = withWallet(call, payer).importing(pin);
       return Testbed.entry(intent.arguments(List.of(weight(growth))).build(), call, payer);
     };
+  }
+
+  private static Intent.Builder withWallet(VerifiedProgram program, int payer) {
+    Intent.Builder intent = Testbed.intent(program, payer, 2);
+    return intent.purse(intent.build().purses().getFirst());
   }
 
   private static Data weight(Growth growth) {
