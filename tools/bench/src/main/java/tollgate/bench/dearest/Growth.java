@@ -26,7 +26,7 @@ public record Growth(boolean isService, Set<Dimension> grown) {
     TIMERS(90),
     ELSE_TERMS(30),
     ELSE_DEPTH(3),
-    METHODS(20);
+    METHODS(6);
 
     private final int usual;
 
