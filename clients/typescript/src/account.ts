@@ -23,11 +23,13 @@ export class Account {
    * @param owners as from `client.owners`
    * @param keys the owners who sign: those at hand, and the `tgpub1…` of any who will sign later
    * @param role set if its "owners" are really the keys of that role
+   * @param ownersNeeded how many of its real owners must sign
    */
   constructor(
     readonly owners: Owners,
     readonly keys: readonly Holder[],
     readonly role?: Role,
+    private readonly ownersNeeded = owners.threshold,
   ) {
     this.publicKey = checkOwners(owners).name;
     for (const key of keys.map(publicKeyOf))
@@ -89,17 +91,33 @@ export class Account {
     return version === 0 ? [] : [...new Set([...given, ...keys])].slice(0, threshold).sort(byKey);
   }
 
-  /** The account as `replaceOwners` will leave it. A key that stays keeps what it has signed. Limited keys are revoked, unless they are kept. */
-  withOwners(keys: readonly Holder[], threshold = 1, { keepLimited = false } = {}): Account {
+  /**
+   * The account as `replaceOwners` will leave it. A key that stays keeps what it has signed. Limited
+   * keys are revoked, unless they are kept. If it has guardians, `keepGuardians` must be given: a
+   * leaked key may have named them.
+   *
+   * @param threshold left out, as many must sign as now
+   */
+  withOwners(
+    keys: readonly Holder[],
+    threshold = this.ownersNeeded,
+    { keepLimited, keepGuardians }: { keepLimited?: boolean; keepGuardians?: boolean } = {},
+  ): Account {
+    const { name, limited, guardians } = this.owners;
+    demand(
+      guardians === undefined || keepGuardians !== undefined,
+      "the account has guardians, who could take it from its new owners. Set keepGuardians to true or false",
+    );
     const version = this.owners.version + 1;
     const next = keys.map(publicKeyOf).map((key) => this.#find(key) ?? { key, serial: version });
     return new Account(
       {
-        ...this.owners,
+        name,
         version,
         threshold,
         keys: next.sort(byKey),
-        limited: keepLimited ? this.owners.limited : [],
+        limited: keepLimited ? limited : [],
+        ...(keepGuardians && guardians && { guardians }),
       },
       keys,
     );
@@ -151,11 +169,12 @@ export class Account {
       { ...owners, threshold, keys: keys.map((key) => ({ key, serial: 0 })) },
       holders,
       "guardians",
+      owners.threshold,
     );
   }
 
-  /** The account as a recovery will leave it. Nothing that any earlier key has signed holds. */
-  recoveredBy(holders: readonly Holder[], threshold = 1): Account {
+  /** The account as a recovery will leave it. Nothing that any earlier key has signed holds. As many must sign as now, unless `threshold` is given. */
+  recoveredBy(holders: readonly Holder[], threshold = this.ownersNeeded): Account {
     const version = this.owners.version + 1;
     const keys = holders.map((it) => ({ key: publicKeyOf(it), serial: version })).sort(byKey);
     return new Account({ ...this.owners, version, threshold, keys, limited: [] }, holders);

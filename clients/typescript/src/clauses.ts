@@ -91,6 +91,18 @@ function keysFor(intent: Signed, signer: PublicKey, index: number): PublicKey[] 
   return listed.length === 0 ? [signer] : keysBehind(intent, signer, listed);
 }
 
+/** The owners, and the owners of those, through which a signer is signed for. */
+export function ownersBehind(
+  { signers, approvers, seats = [] }: Signed,
+  signer: PublicKey,
+): PublicKey[] {
+  const reached = (approvers?.[signers.indexOf(signer)] ?? []).map(({ key }) => key);
+  for (const seat of seats)
+    if (seat.name !== signer && reached.includes(seat.name))
+      reached.push(...seat.approvers.map(({ key }) => key));
+  return reached;
+}
+
 /** The keys that sign when these approve for an account. An owner with no seat signs for itself. */
 function keysBehind(
   { seats = [] }: Clauses,

@@ -13,7 +13,7 @@ const [PLAIN, PASSKEY] = [1, 2];
 const SITE_BYTES = 32;
 const AUTHENTICATOR_BYTES_MIN = 37;
 const USER_PRESENT_AND_VERIFIED = 0b101;
-const UNCOMPRESSED = Uint8Array.of(4);
+export const UNCOMPRESSED = Uint8Array.of(4);
 
 /** What an authenticator and a browser add to a passkey's signature. */
 export interface Assertion {
@@ -72,7 +72,7 @@ export function envelopeVerifies(name: Hash, statement: Uint8Array, envelope: Ui
         const assertion = { authenticatorData: from.bytes(), clientData: from.bytes() };
         return (
           kind === PASSKEY &&
-          asserts(assertion, statement) &&
+          faultOf(assertion, statement) === undefined &&
           nameOf(point, siteOf(assertion)) === name &&
           holds(messageOf(assertion))
         );
@@ -83,14 +83,20 @@ export function envelopeVerifies(name: Hash, statement: Uint8Array, envelope: Ui
   }
 }
 
-function asserts({ authenticatorData, clientData }: Assertion, statement: Uint8Array): boolean {
+/** Why validators refuse what goes with a passkey's signature, if they do. */
+export function faultOf(
+  { authenticatorData, clientData }: Assertion,
+  statement: Uint8Array,
+): string | undefined {
   const start = utf8.decode(
     `{"type":"webauthn.get","challenge":"${base64urlnopad.encode(statement)}"`,
   );
   const flags = authenticatorData[SITE_BYTES] ?? 0;
-  return (
-    authenticatorData.length >= AUTHENTICATOR_BYTES_MIN &&
-    (flags & USER_PRESENT_AND_VERIFIED) === USER_PRESENT_AND_VERIFIED &&
-    equalBytes(start, clientData.subarray(0, start.length))
-  );
+  if (authenticatorData.length < AUTHENTICATOR_BYTES_MIN)
+    return "its authenticator's data is too short";
+  if ((flags & USER_PRESENT_AND_VERIFIED) !== USER_PRESENT_AND_VERIFIED)
+    return "its provider does not say that the user was present and verified";
+  return equalBytes(start, clientData.subarray(0, start.length))
+    ? undefined
+    : "its provider's client data does not begin with the type and the challenge";
 }

@@ -1,6 +1,14 @@
 import { equalBytes } from "@noble/curves/utils.js";
+import { isBytes } from "@noble/hashes/utils.js";
 import { base64, utf8 } from "@scure/base";
-import { type Clauses, countClauses, decodeClauses, encodeClauses, keysOf } from "./clauses.js";
+import {
+  type Clauses,
+  countClauses,
+  decodeClauses,
+  encodeClauses,
+  keysOf,
+  signersBehind,
+} from "./clauses.js";
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { ENVELOPE_BYTES_MAX } from "./credential.js";
 import { type Data, decodeArguments } from "./data.js";
@@ -14,8 +22,8 @@ import {
 } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
-import { excess, excessInAnyRole, isSponsor, overLimit } from "./sponsorship.js";
-import { toPublicKey } from "./text.js";
+import { excess, excessInAnyRole, isSponsor, overLimit, unmeantSigner } from "./sponsorship.js";
+import { formatAddress, toPublicKey } from "./text.js";
 
 const VERSION = 1;
 /** It ends in clauses, each with a tag. An intent that has none is written as version 1. */
@@ -61,7 +69,7 @@ export interface Intent extends Domain, Window, Clauses {
   readonly nonce: bigint;
   readonly program: Hash;
   readonly arguments: Uint8Array;
-  /** All must sign. The first is the caller. */
+  /** All must sign. The first is the caller, except in the standard call of a method: there its `wallet` is. */
   readonly signers: readonly PublicKey[];
   /** The payer of the fuel, then the program's purses. */
   readonly purses: readonly Purse[];
@@ -73,6 +81,9 @@ export const SPONSORED_TOKENS = 10_000n;
 
 /** Anyone may have written one that was received. It is vouched for once its program is checked. */
 type Origin = "own" | "received" | "vouched for";
+
+/** Keys and accounts. */
+type Meant = readonly { readonly publicKey: PublicKey }[];
 
 /** An intent, the signatures gathered so far, and the program's bytes. It is immutable. */
 export class Deployment {
@@ -176,9 +187,8 @@ export class Deployment {
 
   /** As {@link signedBy}, for a key that is kept elsewhere, such as a `WebKey`. */
   async signedWith(signer: Signer): Promise<Deployment> {
-    const key = keysOf(this.intent)[this.#placeOf(signer.publicKey)] ?? "";
-    this.#demandMeant(key);
-    return this.withSignature(key, await signer.sign(this.statement));
+    this.#demandMeant(toPublicKey(signer.publicKey));
+    return this.#signedWith(signer);
   }
 
   /**
@@ -191,6 +201,22 @@ export class Deployment {
     return this.#signed(key);
   }
 
+  /** As {@link sponsoredBy}, for a key that is kept elsewhere. */
+  async sponsoredWith(
+    signer: Signer,
+    tokensMax: bigint | null = SPONSORED_TOKENS,
+  ): Promise<Deployment> {
+    this.#demandSponsored(toPublicKey(signer.publicKey), tokensMax);
+    return this.#signedWith(signer);
+  }
+
+  /** The addresses of all for whom a key's signature counts. Show them to whoever is to sign. */
+  signsFor(key: PublicKey): Hash[] {
+    return signersBehind(this.intent, toPublicKey(key)).map(
+      (publicKey) => Purse.of({ publicKey }).address,
+    );
+  }
+
   /** How a key's signature would give more than `tokensMax` of fuel and deposit, if it would. */
   sponsorsExcess(key: PublicKey, tokensMax: bigint | null = SPONSORED_TOKENS): string | undefined {
     return excess(this.intent, this.program, toPublicKey(key)) ?? overLimit(this.intent, tokensMax);
@@ -198,11 +224,19 @@ export class Deployment {
 
   /**
    * Signs for all that the program draws, even as a sponsor. One that was read from bytes or text
-   * must first pass `Program.checked`.
+   * must first pass `Program.checked`, and is refused if the key would sign for more than is meant.
+   *
+   * @param meant the accounts for which it is to sign, and the key itself if it is to sign for itself
    */
-  fundedBy(key: SigningKey): Deployment {
-    this.#demandChecked();
+  fundedBy(key: SigningKey, meant: Meant = [key]): Deployment {
+    this.#demandFunded(key.publicKey, meant);
     return this.#signed(key);
+  }
+
+  /** As {@link fundedBy}, for a key that is kept elsewhere. */
+  async fundedWith(signer: Signer, meant: Meant = [signer]): Promise<Deployment> {
+    this.#demandFunded(toPublicKey(signer.publicKey), meant);
+    return this.#signedWith(signer);
   }
 
   /** Lets a deployment that was read from bytes or text be signed with no check of its program. */
@@ -243,7 +277,7 @@ export class Deployment {
       this.#demandSponsored(key, SPONSORED_TOKENS);
     } else if (this.origin !== "own") {
       demandOnlyFuel(excessInAnyRole(this.intent, this.program, key));
-      this.#demandChecked();
+      this.#demandFunded(key, [{ publicKey: key }]);
     }
   }
 
@@ -252,19 +286,37 @@ export class Deployment {
     const over = overLimit(this.intent, tokensMax);
     demand(
       over === undefined,
-      `${over ?? ""}. To give more, pass sponsoredBy the most that you will put up`,
+      `${over ?? ""}. To give more, pass sponsoredBy or sponsoredWith the most that you will put up`,
     );
   }
 
-  #demandChecked(): void {
+  #demandFunded(key: PublicKey, meant: Meant): void {
+    if (this.origin === "own") return;
     demand(
       this.origin !== "received",
       "this deployment was written elsewhere, and its program may be unsafe. Sign what program.checked(deployment) returns, with a program that you have built, or waive the checks with allowingFaults()",
     );
+    const names = meant.map((it) => toPublicKey(it.publicKey));
+    const publicKey = unmeantSigner(this.intent, this.program, key, names);
+    demand(
+      publicKey === undefined,
+      `this key would sign for ${publicKey ? formatAddress(Purse.of({ publicKey }).address) : ""}, which was not named. To agree to that, pass fundedBy or fundedWith all for whom it signs`,
+    );
   }
 
   #signed(key: SigningKey): Deployment {
-    return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
+    const index = this.#placeOf(key.publicKey);
+    const signature: unknown = key.sign(this.statement);
+    demand(
+      isBytes(signature),
+      "that key does not sign at once. Await signedWith, fundedWith or sponsoredWith",
+    );
+    return this.#with(index, signature);
+  }
+
+  async #signedWith(signer: Signer): Promise<Deployment> {
+    const key = keysOf(this.intent)[this.#placeOf(signer.publicKey)] ?? "";
+    return this.withSignature(key, await signer.sign(this.statement));
   }
 
   #demandSignature(key: PublicKey, signature: Uint8Array): void {
@@ -300,7 +352,7 @@ function decodeSignature(from: Decoder): Uint8Array | undefined {
 function demandOnlyFuel(more: string | undefined): void {
   demand(
     more === undefined,
-    `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
+    `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy or fundedWith`,
   );
 }
 

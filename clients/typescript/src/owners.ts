@@ -52,7 +52,7 @@ export function checkOwners(owners: Owners): Owners {
   );
   demand(
     threshold >= 1 && threshold <= keys.length,
-    "an account needs from one to all of its owners",
+    `an account needs from one to all of its owners, and not a threshold of ${threshold} among ${keys.length}`,
   );
   return owners;
 }

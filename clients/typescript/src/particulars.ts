@@ -1,10 +1,12 @@
 import { callProgram } from "./call-program.js";
+import type { Role } from "./clauses.js";
 import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
 import { type Data, decodeArguments } from "./data.js";
 import { decodeIntent, type Import, type Intent } from "./deployment.js";
-import { readHeader } from "./header.js";
+import { readHeader, SERVICE_VERSION } from "./header.js";
 import type { Json } from "./json.js";
 import { readOutline } from "./outline.js";
+import type { Owners } from "./owners.js";
 import { parseJson, type Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import { Purse } from "./purse.js";
@@ -23,8 +25,17 @@ export interface SignedBytes {
 /** Who signed a deployment, and what it called with which arguments. Its receipt proves them. */
 export interface Particulars {
   readonly id: Hash;
-  /** Their addresses. The first is the caller. */
+  /** Their addresses. In a recovery, the owners of the first have not signed: see `role`. */
   readonly signers: readonly Hash[];
+  /**
+   * Whom a contract that it calls may see as `caller()`. A plain program and the standard block have
+   * one. Any other block chooses among its purses. Empty if the program is not known.
+   */
+  readonly callers: readonly Hash[];
+  /** As what the keys sign for the first signer. Guardians only propose `newOwners`. */
+  readonly role: Role | "owners";
+  /** The first signer's next owners, if it replaces or proposes them. */
+  readonly newOwners?: Owners;
   /** The first paid the fuel. */
   readonly purses: readonly { readonly name?: string; readonly address: Hash }[];
   readonly arguments: readonly { readonly name?: string; readonly value: Data }[];
@@ -47,9 +58,13 @@ export function verifyParticulars(id: Hash, bytes: SignedBytes): Particulars {
   const assumed = code && readOutline(code)?.imports;
   const [service, method] = [intent.imports[0], assumed?.[0]?.[0]];
   const isCall = service && method && hashOf(callProgram(method)) === intent.program;
+  const signers = intent.signers.map((publicKey) => Purse.of({ publicKey }).address);
   return {
     id,
-    signers: intent.signers.map((publicKey) => Purse.of({ publicKey }).address),
+    signers,
+    callers: code ? callersOf(intent, signers, code) : [],
+    role: intent.role ?? "owners",
+    ...(intent.change && { newOwners: intent.change }),
     purses: intent.purses.map(({ address }, i) => ({ name: header?.purses[i], address })),
     arguments: decodeArguments(intent.arguments).map((value, i) => ({
       name: header?.parameters[i]?.name,
@@ -63,6 +78,15 @@ export function verifyParticulars(id: Hash, bytes: SignedBytes): Particulars {
     intent,
     bytes,
   };
+}
+
+function callersOf(intent: Intent, signers: Hash[], code: Uint8Array): Hash[] {
+  const purses = intent.purses.map(({ address }) => address);
+  if (code[0] === SERVICE_VERSION)
+    return intent.imports.length > 0 ? [...new Set(purses.slice(1))] : [];
+  const isJoint =
+    signers.length > 1 && intent.signers.every((it) => intent.purses[0]?.keys.includes(it));
+  return (isJoint ? purses : signers).slice(0, 1);
 }
 
 /** Whether it begins the run of a message that a service sent, which no one signed. */

@@ -1,14 +1,24 @@
 import { p256 } from "@noble/curves/nist.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { randomBytes } from "@noble/hashes/utils.js";
+import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad, hex, utf8 } from "@scure/base";
 import { demand } from "./codec.js";
-import { type Assertion, envelopeOf, messageOf, nameOf, POINT_BYTES } from "./credential.js";
+import {
+  type Assertion,
+  envelopeOf,
+  envelopeVerifies,
+  faultOf,
+  messageOf,
+  nameOf,
+  POINT_BYTES,
+  UNCOMPRESSED,
+} from "./credential.js";
 import type { PublicKey, Signer } from "./key.js";
 
 const ES256 = -7;
 const CHALLENGE_BYTES = 32;
+const NOT_P256 = "that passkey is not one of P-256";
 
 /** What a page keeps to use a passkey again without asking. It is JSON, and holds no secret. */
 export interface SavedPasskey {
@@ -22,7 +32,9 @@ interface Browser {
   readonly location: { readonly hostname: string };
   readonly navigator?: {
     readonly credentials?: {
-      create(options: object): Promise<{ id: string; response: { getPublicKey(): ArrayBuffer } }>;
+      create(
+        options: object,
+      ): Promise<{ id: string; response: { getPublicKey?(): ArrayBuffer | null } }>;
       get(options: object): Promise<{
         id: string;
         response: Record<"authenticatorData" | "clientDataJSON" | "signature", ArrayBuffer>;
@@ -41,11 +53,17 @@ export class Passkey implements Signer {
   readonly publicKey: PublicKey;
 
   constructor(readonly saved: SavedPasskey) {
-    this.publicKey = nameOf(hex.decode(saved.point), sha256(utf8.decode(saved.site)));
+    const point = hex.decode(saved.point);
+    demand(
+      p256.utils.isValidPublicKey(concatBytes(UNCOMPRESSED, point), false),
+      "that saved passkey holds no key of P-256, so no one could spend from its address",
+    );
+    this.publicKey = nameOf(point, sha256(utf8.decode(saved.site)));
   }
 
   /**
-   * Makes a new one, with an address of its own.
+   * Makes a new one, with an address of its own. The user is then asked to sign once with it, so that
+   * nothing is paid to a passkey whose signatures validators would refuse.
    *
    * @param user what the browser lists it as
    * @param site the page's domain, or one above it
@@ -63,8 +81,9 @@ export class Passkey implements Signer {
         authenticatorSelection: { residentKey: "required", userVerification: "required" },
       },
     });
-    const point = new Uint8Array(response.getPublicKey()).slice(-POINT_BYTES);
-    return new Passkey({ id, point: hex.encode(point), site });
+    // Some providers show no key.
+    const shown = new Uint8Array(response.getPublicKey?.() ?? new ArrayBuffer(0));
+    return proved(site, id, shown.slice(-POINT_BYTES));
   }
 
   /**
@@ -74,18 +93,41 @@ export class Passkey implements Signer {
   static async signIn(site?: string): Promise<Passkey> {
     webAuthn();
     site ??= browser.location.hostname;
-    const first = await ask(site, randomBytes(CHALLENGE_BYTES));
-    const others = pointsBehind(await ask(site, randomBytes(CHALLENGE_BYTES), first.id));
-    const point = pointsBehind(first).find((it) => others.some((other) => equalBytes(it, other)));
-    demand(point !== undefined, "that passkey is not one of P-256");
-    return new Passkey({ id: first.id, point: hex.encode(point), site });
+    return proved(site);
   }
 
   async sign(message: Uint8Array): Promise<Uint8Array> {
-    const { id, point, site } = this.saved;
-    const answer = await ask(site, message, id);
-    return envelopeOf(hex.decode(point), answer.signature, answer);
+    return envelopeFor(this, message, await ask(this.saved.site, message, this.saved.id));
   }
+}
+
+/** A passkey that has just made a signature which validators would accept. */
+async function proved(
+  site: string,
+  id?: string,
+  shown: Uint8Array = new Uint8Array(),
+): Promise<Passkey> {
+  const challenge = randomBytes(CHALLENGE_BYTES);
+  const first = await ask(site, challenge, id);
+  const amongFirsts = (others: Uint8Array[]) =>
+    pointsBehind(first).find((it) => others.some((other) => equalBytes(it, other)));
+  const point =
+    amongFirsts([shown]) ??
+    amongFirsts(pointsBehind(await ask(site, randomBytes(CHALLENGE_BYTES), first.id)));
+  demand(point !== undefined, NOT_P256);
+  const passkey = new Passkey({ id: first.id, point: hex.encode(point), site });
+  envelopeFor(passkey, challenge, first);
+  return passkey;
+}
+
+/** Throws unless validators would accept it. */
+function envelopeFor(passkey: Passkey, message: Uint8Array, answer: Answer): Uint8Array {
+  const envelope = envelopeOf(hex.decode(passkey.saved.point), answer.signature, answer);
+  demand(
+    envelopeVerifies(passkey.publicKey, message, envelope),
+    `validators would refuse this passkey's signature: ${faultOf(answer, message) ?? "it is too long, or of another key or site"}`,
+  );
+  return envelope;
 }
 
 type Answer = Assertion & { readonly id: string; readonly signature: Uint8Array };
@@ -113,9 +155,13 @@ async function ask(site: string, challenge: Uint8Array, only?: string): Promise<
 }
 
 function pointsBehind(answer: Answer): Uint8Array[] {
-  const signature = p256.Signature.fromBytes(answer.signature, "der");
   const digest = sha256(messageOf(answer));
-  return [0, 1].map((bit) =>
-    signature.addRecoveryBit(bit).recoverPublicKey(digest).toBytes(false).slice(-POINT_BYTES),
-  );
+  try {
+    const signature = p256.Signature.fromBytes(answer.signature, "der");
+    return [0, 1].map((bit) =>
+      signature.addRecoveryBit(bit).recoverPublicKey(digest).toBytes(false).slice(-POINT_BYTES),
+    );
+  } catch (cause) {
+    throw new Error(NOT_P256, { cause });
+  }
 }

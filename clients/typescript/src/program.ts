@@ -23,6 +23,7 @@ import { toPublicKey } from "./text.js";
 import { TimeArguments } from "./time-arguments.js";
 
 const LIFETIME_MS = 60_000;
+const LIMITED_WINDOW_MS_MAX = 10 * 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
 const LEDGER_PARAMETERS = ["roomBytes", "depositMax", "feeMax"];
 
@@ -155,6 +156,10 @@ export class Program {
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
     };
+    demand(
+      intent.role !== "limited" || intent.untilMs - intent.fromMs <= LIMITED_WINDOW_MS_MAX,
+      "a limited key's deployment is valid for 10 minutes at most, so this one can never run",
+    );
     if (!call.allowFaults) this.#check(intent, values);
     const { ceiling = asksOnlyFuel(intent, this.bytes) ? SPONSORED_TOKENS : null } = call;
     const unsigned = Deployment.unsigned(

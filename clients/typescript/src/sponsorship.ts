@@ -1,5 +1,5 @@
 // Whether a signature gives only fuel and deposit. See journal/bugs/sponsor-pays-bond.md.
-import { keysOf, signersBehind } from "./clauses.js";
+import { keysOf, ownersBehind, signersBehind } from "./clauses.js";
 import { hashOf } from "./codec.js";
 import type { Intent } from "./deployment.js";
 import { readHeader } from "./header.js";
@@ -36,6 +36,28 @@ function asSponsor(intent: Intent, program: Uint8Array, key: PublicKey): string 
   if (!sponsors(intent, key))
     return "the caller owns the paying purse, so it can speak for the sponsor";
   return useOf(intent, program, (purse) => owns(intent, purse, key));
+}
+
+/**
+ * For whom else than those that are `meant` a key would sign, if anyone. It may sign for one account
+ * that is not named, as its owner or guardian, and then give no more of its own than fuel and deposit.
+ */
+export function unmeantSigner(
+  intent: Intent,
+  program: Uint8Array,
+  key: PublicKey,
+  meant: readonly PublicKey[],
+): PublicKey | undefined {
+  const all = signersBehind(intent, key);
+  const [other, ...more] = all.filter((it) => !meant.includes(it));
+  if (other === undefined || more.length > 0) return other;
+  const othersOnlySponsor = all.every(
+    (it) =>
+      it === other || (other === intent.signers[0] && asSponsor(intent, program, it) === undefined),
+  );
+  return othersOnlySponsor && ownersBehind(intent, other).some((it) => meant.includes(it))
+    ? undefined
+    : other;
 }
 
 /** Why the payer could put up more than so many tokens, if it could. */

@@ -126,7 +126,7 @@ test("an account keeps its address while its keys change", async () => {
   // An owner who is asked to sponsor does not sign the account away.
   const half = new Account(next.owners, [a]);
   const theft = Deployment.parse(
-    replaceOwners(net.network, half, half.withOwners([a]), {
+    replaceOwners(net.network, half, half.withOwners([a], 1), {
       purses: { payer: Purse.of(b) },
     }).toText(),
   );
@@ -218,9 +218,10 @@ test("guardians propose new owners, who must wait, and the owners cancel", async
   const guardians = Account.guarded(firm.owners, [friend]);
   const next = guardians.recoveredBy([heir]);
   const proposal = replaceOwners(net.network, guardians, next, { purses: { payer } });
-  const { height, timeMs } = await net.submit(
-    Deployment.parse(proposal.toText()).sponsoredBy(sponsor),
-  );
+  const proposed = await net.submit(Deployment.parse(proposal.toText()).sponsoredBy(sponsor));
+  const { height, timeMs } = proposed;
+  const trail = (await net.client.particulars([proposed])).get(proposal.id);
+  assert.deepEqual([trail?.role, trail?.newOwners], ["guardians", next.owners]);
   const selfPaid = replaceOwners(net.network, guardians, next, {
     purses: { payer: Purse.of(friend) },
   });
@@ -328,4 +329,81 @@ test("a time too long for a timer is waited, and one that is no time is refused"
   }
   for (const patienceMs of [NaN, -1])
     assert.throws(() => new Client(net.network, { patienceMs }), /patienceMs must be/);
+});
+
+const [cy, di] = [SigningKey.development(31), SigningKey.development(32)];
+const pair = Account.first(SigningKey.development(30)).withOwners([cy, di], 2);
+
+test("an owner's key signs for no one else unasked", () => {
+  const written = () =>
+    Deployment.parse(
+      transfer
+        .call(net.network, {
+          ...payment,
+          signers: [new Account(pair.owners, [cy])],
+          purses: { payer: Purse.of(pair), wallet: Purse.of(pair) },
+        })
+        .toText(),
+    ).allowingFaults();
+  assert.deepEqual(written().fundedBy(di).awaitedSigners, []);
+  assert.deepEqual(written().fundedBy(di, [pair]).awaitedSigners, []);
+  assert.throws(() => written().fundedBy(di, [user]), /was not named/);
+  const trap = Deployment.parse(
+    transfer
+      .call(net.network, {
+        ...payment,
+        signers: [di.publicKey, new Account(pair.owners, [])],
+        purses: { wallet: Purse.of(pair) },
+      })
+      .toText(),
+  ).allowingFaults();
+  assert.deepEqual(trap.signsFor(di.publicKey), [Purse.of(di).address, pair.address]);
+  assert.throws(() => trap.fundedBy(di), /was not named/);
+  assert.throws(() => trap.fundedBy(di, [pair]), /was not named/);
+  assert.deepEqual(trap.fundedBy(di, [di, pair]).awaitedSigners, [cy.publicKey]);
+});
+
+test("new owners keep the threshold, and guardians only if told", () => {
+  assert.equal(pair.withOwners([cy, user, sponsor]).owners.threshold, 2);
+  assert.throws(() => pair.withOwners([cy]), /threshold of 2/);
+  const guarded = pair.withGuardians([user], 1, 3_600_000);
+  assert.equal(Account.guarded(guarded.owners, [user]).recoveredBy([cy, di]).owners.threshold, 2);
+  assert.throws(() => guarded.withOwners([cy], 1), /keepGuardians/);
+  for (const keepGuardians of [true, false])
+    assert.equal(
+      "guardians" in guarded.withOwners([cy], 1, { keepGuardians }).owners,
+      keepGuardians,
+    );
+});
+
+test("a limited key signs no window that can never run", () => {
+  const limits = {
+    untilMs: 4e12,
+    periodMs: 60_000,
+    allowances: [],
+    payees: "any" as const,
+    methods: [],
+  };
+  const bot = Account.limited(pair.allowing(user, limits).owners, user);
+  const call = { ...payment, signers: [bot] as const, validForMs: 3_600_000 };
+  assert.throws(() => transfer.call(net.network, call), /can never run/);
+});
+
+test("a key that is kept elsewhere pays and sponsors a file, with every check", async () => {
+  const outside = {
+    publicKey: sponsor.publicKey,
+    sign: (it: Uint8Array) => Promise.resolve(sponsor.sign(it)),
+  };
+  const own = Deployment.parse(
+    transfer.call(net.network, { ...payment, signers: [sponsor.publicKey] }).toText(),
+  );
+  await assert.rejects(own.fundedWith(outside), /written elsewhere/);
+  assert.ok((await transfer.checked(own).fundedWith(outside)).isAuthorized(net.network));
+  assert.throws(
+    () => transfer.checked(own).fundedBy(outside as unknown as SigningKey),
+    /fundedWith/,
+  );
+  const dear = transfer.call(net.network, { ...payment, purses: { payer }, ceiling: 20_000n });
+  await assert.rejects(dear.sponsoredWith(outside), /ceiling/);
+  assert.ok((await dear.sponsoredWith(outside, 20_000n)).isAuthorized(net.network));
 });

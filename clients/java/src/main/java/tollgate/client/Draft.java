@@ -60,6 +60,7 @@ public final class Draft {
   private OptionalLong ceiling = OptionalLong.empty();
   private boolean hasNoCeiling;
   private boolean allowsFaults;
+  private boolean keepsGuardians;
 
   public Draft(Domain network, VerifiedProgram program) {
     this.network = network;
@@ -106,6 +107,15 @@ public final class Draft {
     draft.keys.addAll(next.allKeys());
     draft.change = next;
     return draft;
+  }
+
+  /**
+   * Lets an account's guardians outlive a replacement of its owners. Look at them first, since a
+   * leaked key may have named them. To dismiss them, use {@link Owners#withoutGuardians}.
+   */
+  public Draft keepingGuardians() {
+    keepsGuardians = true;
+    return this;
   }
 
   /**
@@ -296,6 +306,7 @@ public final class Draft {
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
     if (change != null) {
+      requireChoiceOfGuardians(accounts.getFirst(), change.owners());
       intent = change.succeeding(intent, willing);
     }
     for (Signatory account : accounts) {
@@ -334,6 +345,16 @@ public final class Draft {
     }
     var _ = Deployment.read(deployment.toBytes()).orThrow();
     return deployment;
+  }
+
+  private void requireChoiceOfGuardians(Signatory account, Owners next) {
+    if (!keepsGuardians
+        && account.role() == Role.OWNERS
+        && next.guardians().filter(it -> it.serial() < next.version()).isPresent()
+        && !next.keys().equals(account.owners().keys())) {
+      throw new MalformedException(
+          "the account has guardians, who could take it from its new owners. Call keepingGuardians(), or give the next owners withoutGuardians()");
+    }
   }
 
   /** Whether someone other than the caller pays, and has not agreed to more than that. */

@@ -129,12 +129,49 @@ public record Signatory(Owners owners, List<UserKey> keys, List<Signatory> accou
    */
   public Intent approving(Intent intent, Collection<PublicKey> willing) {
     List<Owner> chosen = choose(willing);
-    return seating(
+    Intent approved =
         role == Role.OWNERS
             ? intent.approvedBy(name(), chosen)
-            : intent.approvedAs(role, name(), chosen),
-        chosen,
-        willing);
+            : intent.approvedAs(role, name(), chosen);
+    requireWindowFitsRole(approved);
+    return seating(approved, chosen, willing);
+  }
+
+  /** Refuses what no validator will ever accept, whatever becomes of the account. */
+  public static void requireWindowFitsRole(Intent intent) {
+    if (intent.isLimited() && intent.window().isLong()) {
+      throw new MalformedException(
+          "a limited key's deployment is valid for 10 minutes at most, so this one can never run");
+    }
+  }
+
+  /**
+   * The same keys at hand, as a later record of the account lists them. A key that was renewed, or
+   * added again, has a new serial there.
+   */
+  public Optional<Signatory> under(Owners later) {
+    PublicKey first = owners.keys().getFirst().key();
+    if (later.version() <= owners.version()
+        || (role == Role.LIMITED && later.findLimited(first).isEmpty())) {
+      return Optional.empty();
+    }
+    Owners seen = role == Role.LIMITED ? asSeenBy(first, later) : later;
+    return Optional.of(
+        new Signatory(
+            seen,
+            keys.stream().filter(it -> seen.find(it.publicKey()).isPresent()).toList(),
+            accounts.stream().filter(it -> seen.find(it.name()).isPresent()).toList(),
+            role));
+  }
+
+  /** The same with more of its owners at hand, each a key or an account. */
+  public Signatory with(List<Signatory> atHand) {
+    Signatory more = of(owners, atHand);
+    return new Signatory(
+        owners,
+        Stream.concat(keys.stream(), more.keys.stream()).toList(),
+        Stream.concat(more.accounts.stream(), accounts.stream()).toList(),
+        role);
   }
 
   /** Makes these the next owners of an intent's first signer. Do that before {@link #approving}. */

@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -233,12 +234,28 @@ public final class Deployment {
   /**
    * Signs for all that the program draws, even as a sponsor.
    *
-   * @throws MalformedException if it was read from bytes, and its program has not been checked
+   * @throws MalformedException if it was read from bytes, and its program has not been checked, or
+   *     it has this key sign for several signers
    */
   public Deployment fundedBy(UserKey key) {
+    return fundedBy(key, List.of(key.publicKey()));
+  }
+
+  /**
+   * The same, for just these signers, as {@link Consent} judges it.
+   *
+   * @param meant the names of accounts, and the key itself if it is to sign for itself
+   */
+  public Deployment fundedBy(UserKey key, Collection<PublicKey> meant) {
     Require.that(
         origin != Origin.RECEIVED,
         "this deployment was written elsewhere, and its program may be unsafe. Sign what Draft.checked(deployment) returns, or waive the checks with allowingFaults()");
+    Optional<String> excess =
+        origin == Origin.OWN ? Optional.empty() : Consent.excess(this, key.publicKey(), meant);
+    if (excess.isPresent()) {
+      throw new MalformedException(
+          excess.get() + ". To agree to that, pass fundedBy all for whom it signs");
+    }
     return withSignatureOf(key);
   }
 

@@ -137,6 +137,11 @@ public record Owners(
     return new Owners(name, version, threshold, keys, present.limited, guardians);
   }
 
+  /** These owners, without the guardians that {@link #replacedBy} has carried over. */
+  public Owners withoutGuardians() {
+    return new Owners(name, version, threshold, keys, limited, Optional.empty());
+  }
+
   /** The next version, with other guardians, or with none if the list is empty. */
   public Owners guardedBy(int needed, List<PublicKey> next, long delayMs) {
     return new Owners(

@@ -21,7 +21,9 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
+import tollgate.protocol.Owner;
 import tollgate.protocol.Parties;
+import tollgate.protocol.Role;
 import tollgate.protocol.Verdict;
 
 /**
@@ -34,9 +36,23 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
   /** The ids in one request. */
   public static final int IDS_MAX = History.ITEMS_MAX;
 
+  /** Those of {@link #FIELDS} that release 0.8.0 did not write. */
+  public static final Set<String> ADDED_FIELDS = Set.of("callers", "role", "newOwners");
+
   /** All that {@link #toJson} can have. A receipt has none of them. */
   public static final Set<String> FIELDS =
-      Set.of("signers", "keys", "purses", "imports", "call", "arguments", "intent", "code");
+      Set.of(
+          "signers",
+          "callers",
+          "role",
+          "newOwners",
+          "keys",
+          "purses",
+          "imports",
+          "call",
+          "arguments",
+          "intent",
+          "code");
 
   /** The one method that was called, with just these arguments. */
   public record Method(Name service, Hash pin, String method) {}
@@ -67,9 +83,40 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
     return intent.id();
   }
 
-  /** Their addresses. The first is the caller. */
+  /**
+   * Their addresses. If the intent's role is that of guardians, the first has not signed: it is the
+   * account for which they propose owners.
+   */
   public List<Hash> signers() {
     return Parties.of(intent).signers();
+  }
+
+  /**
+   * Whom a contract that it calls may see as {@code caller()}. A plain program and the standard
+   * block have one. Any other block chooses among its purses. Empty if the program is not known.
+   */
+  public List<Hash> callers() {
+    if (program.isEmpty()) {
+      return List.of();
+    }
+    if (program.get().program().direct() == null) {
+      return List.of(intent.isJoint() ? purses().getFirst() : signers().getFirst());
+    }
+    return intent.imports().isEmpty() ? List.of() : purses().stream().skip(1).distinct().toList();
+  }
+
+  /** The first signer's next owners, if it replaces or proposes them. */
+  public static Optional<Object> newOwnersIn(Intent intent) {
+    return intent
+        .change()
+        .map(
+            it ->
+                Json.object(
+                    "threshold", it.threshold(),
+                    "keys", it.keys().stream().map(Owner::key).toList(),
+                    "limited", it.limited().stream().map(CertifiedOwners::toJson).toList(),
+                    "guardians", it.guardians().map(CertifiedOwners::toJson),
+                    "isProposal", intent.role() == Role.GUARDIANS));
   }
 
   /** The first paid the fuel. */
@@ -112,6 +159,9 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
     Optional<Header> header = program.map(it -> it.program().header());
     return Json.object(
         "signers", signers(),
+        "callers", callers(),
+        "role", Json.word(intent.role()),
+        "newOwners", newOwnersIn(intent),
         "keys", intent.keys(),
         "purses",
             numbered(

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tollgate.cli.Failure;
 import tollgate.client.Signatory;
+import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Guardians;
@@ -19,7 +21,6 @@ import tollgate.protocol.Seat;
 import tollgate.schema.CertifiedOwners;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
-import tollgate.schema.TextFile;
 
 /**
  * Names an account, its owners, and the files of those whose keys are here. It holds no secret, and
@@ -31,40 +32,54 @@ final class AccountFile {
 
   private AccountFile() {}
 
+  /** A file that is ready to be written. */
+  record Unwritten(Path path, String text) {}
+
+  /** A key file that an account file lists, and that was passed over. */
+  record Lapse(String text, boolean isMissing) {}
+
   /**
    * {@code references} are key files, account files or {@code dev:N}. A file's path is kept
    * relative to this one.
    */
-  static void create(Path file, Owners owners, List<String> references) throws IOException {
-    create(file, owners, references, false);
+  static Unwritten of(Path file, Owners owners, List<String> references) throws IOException {
+    return of(file, owners, references, false);
   }
 
   /** For one of the account's limited keys. */
-  static void createLimited(Path file, Owners owners, String key) throws IOException {
-    create(
+  static Unwritten ofLimited(Path file, Owners owners, String key) throws IOException {
+    return of(
         file,
         Signatory.asSeenBy(References.publicKey(key), owners),
         References.isPasted(key) ? List.of() : List.of(key),
         true);
   }
 
-  /** Checked before a change is sent, since its file is written afterwards. */
+  /** Checked before any key is asked to sign. */
   static void requireFree(Path file) {
-    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().resolve("..").normalize())) {
+    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().getParent())) {
       throw Failure.usage("--save needs a file that does not exist yet, in a folder that does");
     }
   }
 
-  private static void create(Path file, Owners owners, List<String> references, boolean isLimited)
+  /** With no link among its folders, since the system takes {@code ..} from where a link leads. */
+  private static Path inRealFolder(Path file) throws IOException {
+    return file.toAbsolutePath().getParent().toRealPath().resolve(file.getFileName());
+  }
+
+  private static Unwritten of(Path file, Owners owners, List<String> references, boolean isLimited)
       throws IOException {
+    requireFree(file);
     Map<PublicKey, String> places = new HashMap<>();
     for (String reference : references) {
-      Path folder = file.toAbsolutePath().resolve("..").normalize();
       places.put(
           References.publicKey(reference),
           References.isDeveloper(reference)
               ? reference
-              : folder.relativize(Path.of(reference).toAbsolutePath().normalize()).toString());
+              : inRealFolder(file)
+                  .getParent()
+                  .relativize(inRealFolder(Path.of(reference)))
+                  .toString());
     }
     Object json =
         Json.object(
@@ -95,7 +110,7 @@ final class AccountFile {
                         it.serial(),
                         "keyFile",
                         places.get(it.key()))));
-    TextFile.create(file, Json.toIndentedText(json));
+    return new Unwritten(file, Json.toIndentedText(json));
   }
 
   static Owners ownersIn(Path file) throws IOException {
@@ -121,12 +136,39 @@ final class AccountFile {
         json.get("keys").list(it -> PublicKey.parse(it.text())));
   }
 
-  /** A key whose file is gone is not at hand, so that the other owners can go on. */
+  /** A key whose file is gone, damaged or another's is not at hand. The other owners can go on. */
   static Signatory read(Path file) throws IOException {
-    return read(file, 0);
+    return read(file, 0, new ArrayList<>());
   }
 
-  private static Signatory read(Path file, int depth) throws IOException {
+  /** What {@link #read} passes over, if the reference is to an account file. */
+  static List<Lapse> lapsesIn(String reference) throws IOException {
+    List<Lapse> lapses = new ArrayList<>();
+    if (References.isAccount(reference)) {
+      var _ = read(Path.of(reference), 0, lapses);
+    }
+    return lapses;
+  }
+
+  /** Beside the file itself, unless it is only beside a link to that. */
+  private static Path locate(Path file, String place) throws IOException {
+    Path real = file.toRealPath().resolveSibling(place);
+    return Files.exists(real) || !Files.exists(file.resolveSibling(place))
+        ? real
+        : file.resolveSibling(place);
+  }
+
+  private static Optional<String> faultOf(Path keyFile, PublicKey listed) {
+    try {
+      return References.publicKey(keyFile.toAbsolutePath().toString()).equals(listed)
+          ? Optional.empty()
+          : Optional.of("it holds another key");
+    } catch (IOException | Failure | MalformedException e) {
+      return Optional.of(String.valueOf(Failure.from(e).getMessage()));
+    }
+  }
+
+  private static Signatory read(Path file, int depth, List<Lapse> lapses) throws IOException {
     if (depth > Seat.COUNT_MAX) {
       throw Failure.usage(file + " leads through too many account files, or back to itself");
     }
@@ -136,12 +178,24 @@ final class AccountFile {
       String place = owner.find("keyFile").map(JsonValue::text).orElse(null);
       if (place != null && References.isDeveloper(place)) {
         keys.add(References.signatory(place));
-      } else if (place != null && Files.exists(file.resolveSibling(place))) {
-        Path found = file.resolveSibling(place);
-        keys.add(
-            References.isAccount(found.toString())
-                ? read(found, depth + 1)
-                : Signatory.of(KeyFile.read(found)));
+      } else if (place != null) {
+        Path found = locate(file, place);
+        boolean isMissing = !Files.exists(found);
+        Optional<String> fault =
+            isMissing
+                ? Optional.of("it does not exist")
+                : faultOf(found, owner.get("publicKey").publicKey());
+        if (fault.isPresent()) {
+          lapses.add(
+              new Lapse(
+                  "%s lists %s, which was passed over: %s".formatted(file, found, fault.get()),
+                  isMissing));
+        } else {
+          keys.add(
+              References.isAccount(found.toString())
+                  ? read(found, depth + 1, lapses)
+                  : Signatory.of(KeyFile.read(found)));
+        }
       }
     }
     boolean isLimited =

@@ -13,13 +13,10 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Pairs;
-import tollgate.cli.language.Cautions;
-import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Draft;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
-import tollgate.prover.Inspection;
 import tollgate.schema.TextFile;
 
 @Command(
@@ -60,12 +57,8 @@ final class DeployCommand implements Action {
       signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
       audit(call, target).require();
-      if (signing.out == null) {
-        if (!linking.proving.allowsFaults) {
-          TollProbe.check(deployment, built.program(), target.session());
-        }
-        Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
-        ServiceTerms.of(call.instance()).rows(Shown::name).forEach(console::progress);
+      if (signing.out == null && !linking.proving.allowsFaults) {
+        TollProbe.check(deployment, built.program(), target.session());
       }
       for (Import wanted : deployment.intent().imports()) {
         linking.powersOver(wanted, signing.out == null, target).forEach(console::progress);

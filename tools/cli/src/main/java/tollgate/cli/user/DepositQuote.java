@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import tollgate.client.ValidatorApi;
 import tollgate.kernel.Tariff;
 import tollgate.machine.KeptId;
 import tollgate.machine.Need;
@@ -18,10 +17,10 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Refusal;
 import tollgate.runtime.DirectCall;
-import tollgate.schema.Status;
 
 /** Tells a signer the most that the payer will put up as a deposit. */
 final class DepositQuote {
+  private static final int FIRST_RULES_WITH_DEPOSITS = 4;
   private static final int FIRST_RULES_WITH_CEILINGS = 8;
 
   private DepositQuote() {}
@@ -30,8 +29,8 @@ final class DepositQuote {
   static Deployment asCeiling(Deployment unsigned, Target target) throws IOException {
     if (!target.isInReach()
         || target
-            .askIfInReach(client -> client.read(ValidatorApi::status))
-            .filter(it -> it.rules() >= FIRST_RULES_WITH_CEILINGS)
+            .askIfInReach(Session::rules)
+            .filter(it -> it >= FIRST_RULES_WITH_CEILINGS)
             .isEmpty()) {
       return unsigned;
     }
@@ -98,8 +97,8 @@ final class DepositQuote {
   static boolean areTaken(Target target) throws IOException {
     return target.network().tariff().isPresent()
         || target
-            .askIfInReach(client -> client.read(ValidatorApi::status))
-            .flatMap(Status::storage)
+            .askIfInReach(Session::rules)
+            .filter(it -> it >= FIRST_RULES_WITH_DEPOSITS)
             .isPresent();
   }
 

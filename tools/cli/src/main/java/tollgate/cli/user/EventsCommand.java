@@ -1,7 +1,10 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -10,6 +13,7 @@ import tollgate.cli.Console;
 import tollgate.client.ApiException;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
+import tollgate.protocol.Receipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
@@ -52,8 +56,15 @@ final class EventsCommand implements Action {
                   + page.retainedFromHeight());
         }
         for (History.Item item : page.items()) {
-          String text = about.summarize(item.receipt().receipt(), address, session);
-          if (!console.stream(item.toJson(), text) || --count == 0) {
+          Receipt receipt = item.receipt().receipt();
+          String text = about.summarize(receipt, address, session);
+          Map<String, @Nullable Object> json = item.toJson();
+          if (Signers.mayChangeKeys(receipt)) {
+            Signers signers = Signers.of(List.of(receipt), session, console);
+            text += signers.rows(receipt);
+            signers.addTo(json, receipt);
+          }
+          if (!console.stream(json, text) || --count == 0) {
             return OK;
           }
         }

@@ -3,9 +3,9 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,12 +45,13 @@ final class HistoryCommand implements Action {
       History all = gather(session, about.subject(address), console);
       StringJoiner lines = new StringJoiner("\n").setEmptyValue("no receipts");
       List<Receipt> receipts = all.items().stream().map(it -> it.receipt().receipt()).toList();
-      Signers signers =
-          showsIntents ? Signers.of(receipts, session, console) : new Signers(Map.of());
+      Predicate<Receipt> isDetailed = it -> showsIntents || Signers.mayChangeKeys(it);
+      Signers signers = Signers.of(receipts.stream().filter(isDetailed).toList(), session, console);
       receipts.forEach(
           it ->
               lines.add(
-                  about.summarize(it, address, session) + (showsIntents ? signers.rows(it) : "")));
+                  about.summarize(it, address, session)
+                      + (isDetailed.test(it) ? signers.rows(it) : "")));
       if (all.more()) {
         lines.add("For older ones, add: --cursor " + all.cursor());
       } else if (all.retainedFromHeight() > 1) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
@@ -25,7 +25,6 @@ import tollgate.kernel.service.Signature;
 import tollgate.protocol.KeyLimits;
 import tollgate.protocol.LimitedKey;
 import tollgate.protocol.Movements;
-import tollgate.protocol.Name;
 import tollgate.protocol.Owners;
 import tollgate.schema.CertifiedOwners;
 
@@ -33,7 +32,6 @@ import tollgate.schema.CertifiedOwners;
 final class LimitedKeys {
   private static final String ANYONE = "any";
   private static final Pattern ALLOWANCE = Pattern.compile("(?:(.+)=)?(\\d{1,18})");
-  private static final Pattern METHOD = Pattern.compile("(.+)/([^/]+)/([^/]+)");
 
   private LimitedKeys() {}
 
@@ -85,9 +83,6 @@ final class LimitedKeys {
     @Override
     Owners next(Owners present, Target target) throws IOException {
       PublicKey limited = References.publicKey(key);
-      if (save != null) {
-        AccountFile.requireFree(save);
-      }
       if (payees.isEmpty() && methods.isEmpty()) {
         throw Failure.usage("say what the key may do, with --payee or --method");
       }
@@ -128,19 +123,12 @@ final class LimitedKeys {
     private List<KeyLimits.Method> methods(Target target) throws IOException {
       List<KeyLimits.Method> all = new ArrayList<>();
       for (String text : methods) {
-        Matcher parts = METHOD.matcher(text);
-        if (!parts.matches()) {
-          throw Failure.usage(
-              Shown.quoted(text) + " is no method. Expected: PUBLISHER/LABEL/METHOD");
-        }
-        Published found =
-            target
-                .session()
-                .published(new Name(References.address(parts.group(1)), parts.group(2)));
+        MemberName name = MemberName.parse(text, "method", "PUBLISHER/LABEL/METHOD");
+        Published found = name.service(target);
         Signature method =
             LiveService.member(
                 "method",
-                parts.group(3),
+                name.member(),
                 LiveService.declaredBy(found).published(),
                 Signature::name);
         all.add(new KeyLimits.Method(found.deployment(), method.name()));
@@ -149,12 +137,8 @@ final class LimitedKeys {
     }
 
     @Override
-    void onSent(Owners next, Console console) throws IOException {
-      rows(next.limited().getLast(), _ -> "").forEach(console::progress);
-      if (save != null) {
-        AccountFile.createLimited(save, next, key);
-        console.progress("Wrote " + save + ", for that key to use once the change has run");
-      }
+    Optional<AccountFile.Unwritten> fileFor(Owners next) throws IOException {
+      return save == null ? Optional.empty() : Optional.of(AccountFile.ofLimited(save, next, key));
     }
   }
 
@@ -190,7 +174,7 @@ final class LimitedKeys {
     List<String> rows =
         new ArrayList<>(
             List.of(
-                row("limited key", key.holder().key().toText()),
+                row("limited key", Roles.listed(key.holder())),
                 row("", "until " + Instant.ofEpochMilli(limits.untilMs()))));
     for (KeyLimits.Allowance it : limits.allowances()) {
       String what = it.asset().equals(Movements.TOKEN) ? "tokens" : "of asset " + it.asset();

@@ -32,6 +32,8 @@ import tollgate.schema.JsonValue;
     name = "name",
     description = "Shows a published name's interface, and verifies its contract's terms.")
 final class NameCommand implements Action {
+  private static final int FIRST_RULES_KEEPING_LABELS = 8;
+
   @Mixin PublishedName published;
 
   @Mixin Target target;
@@ -62,7 +64,9 @@ final class NameCommand implements Action {
           ContractReport.of(contract, List.of(Standing.of(name, found, session)), session);
       Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
       json.putAll(report.toJson());
-      console.result(json, describe(name, answer) + "\n" + report.text());
+      boolean isLabelKept =
+          Session.await(Session.rules(session.client())) >= FIRST_RULES_KEEPING_LABELS;
+      console.result(json, describe(name, answer, isLabelKept) + "\n" + report.text());
     }
     return OK;
   }
@@ -73,7 +77,7 @@ final class NameCommand implements Action {
         .thenApply(json -> new Answer(json, validator.publishedIn(json)));
   }
 
-  private static String describe(Name name, Answer answer) {
+  private static String describe(Name name, Answer answer, boolean isLabelKept) {
     Published found = answer.published();
     StringJoiner lines = new StringJoiner("\n").add(Shown.escaped(name.label()));
     lines.add(row("publisher", TextForm.ADDRESS.format(name.publisher())));
@@ -88,6 +92,10 @@ final class NameCommand implements Action {
         .ifPresent(
             it -> {
               lines.add(row("open until", Instant.ofEpochMilli(it.nat())));
+              if (isLabelKept) {
+                lines.add(row("", "or less, if its code ends it. Its label then stays taken"));
+                return;
+              }
               lines.add(
                   row(
                       "",

@@ -3,8 +3,11 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tollgate.cli.Failure;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Owners;
 
 /** The options that name an account's next owners, for a replacement or a recovery. */
 final class NextOwners {
@@ -19,8 +22,8 @@ final class NextOwners {
   @Option(
       names = "--threshold",
       paramLabel = "N",
-      description = "How many owners must sign. Default: 1.")
-  int threshold = 1;
+      description = "How many owners must sign. Default: as many as now.")
+  @Nullable Integer threshold;
 
   @Option(
       names = "--save",
@@ -28,6 +31,16 @@ final class NextOwners {
       paramLabel = "FILE",
       description = "The account file to write for the new owners. It must not exist yet.")
   Path save;
+
+  /** It changes only when it is given. */
+  int thresholdAfter(Owners present) {
+    if (threshold == null && present.threshold() > owners.size()) {
+      throw Failure.usage(
+          "%d owners must sign now, and fewer are named. Say how many must then, with --threshold"
+              .formatted(present.threshold()));
+    }
+    return threshold == null ? present.threshold() : threshold;
+  }
 
   List<PublicKey> keys() throws IOException {
     return References.publicKeys(owners);

@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
@@ -26,7 +27,10 @@ abstract class OwnersChange implements Action {
 
   abstract Owners next(Owners present, Target target) throws IOException;
 
-  void onSent(Owners next, Console console) throws IOException {}
+  /** The account file that the change calls for, if any. */
+  Optional<AccountFile.Unwritten> fileFor(Owners next) throws IOException {
+    return Optional.empty();
+  }
 
   @Override
   public int run(Console console) throws IOException {
@@ -34,11 +38,11 @@ abstract class OwnersChange implements Action {
       Signing.Party owners = signing.gatherAsOwners(from);
       PublicKey name = owners.keys().getFirst().name();
       Owners next = next(new Ownership(target).of(name).orElse(Owners.first(name)), target);
-      int exitCode = signing.change(owners, new Signatory(next, List.of()), console);
-      if (exitCode == OK && !signing.sending.isDryRun) {
-        onSent(next, console);
-      }
-      return exitCode;
+      Signatory successor = new Signatory(next, List.of());
+      Optional<AccountFile.Unwritten> file = fileFor(next);
+      return file.isPresent()
+          ? signing.change(owners, successor, file.get(), console)
+          : signing.change(owners, successor, console);
     }
   }
 }

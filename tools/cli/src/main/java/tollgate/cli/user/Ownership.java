@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
 import tollgate.client.Signatory;
-import tollgate.client.ValidatorApi;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Circles;
 import tollgate.protocol.Owner;
@@ -26,8 +26,19 @@ final class Ownership {
   /** Owners can fan out without end, and a deployment has room for only a few. */
   private int visitsLeft = Seat.COUNT_MAX * Owners.KEYS_MAX;
 
+  private final long minHeight;
+  private @Nullable Boolean hasAccounts;
+
   Ownership(Target target) {
     this.target = target;
+    this.minHeight = target.minHeight;
+  }
+
+  /** For the owners behind a record that has been proved. Nothing older than it is believed. */
+  Ownership(Target target, CertifiedOwners proved) {
+    this.target = target;
+    this.minHeight = proved.height();
+    this.hasAccounts = true;
   }
 
   /** Absent unless they have been replaced. */
@@ -36,12 +47,29 @@ final class Ownership {
   }
 
   private Optional<Owners> of(PublicKey name, Client client) {
-    return known.computeIfAbsent(
-        name,
-        _ ->
-            Session.await(client.read(ValidatorApi::status)).rules() < CertifiedOwners.FIRST_RULES
-                ? Optional.empty()
-                : Session.await(client.owners(Purse.of(name).address(), 0)).owners());
+    if (hasAccounts == null) {
+      hasAccounts = Session.await(Session.rules(client)) >= CertifiedOwners.FIRST_RULES;
+    }
+    return hasAccounts
+        ? known.computeIfAbsent(
+            name, _ -> Session.await(client.owners(Purse.of(name).address(), minHeight)).owners())
+        : Optional.empty();
+  }
+
+  /**
+   * An account file's keys as the network lists them now, so that a file outlives a renewal. If
+   * none is listed, or no validator answers, the file stands, and validators judge it.
+   */
+  Signatory present(Signatory saved) throws IOException {
+    if (saved.owners().version() == 0 || !target.isGiven()) {
+      return saved;
+    }
+    return target
+        .askIfInReach(client -> client.owners(saved.owners().address(), minHeight))
+        .flatMap(CertifiedOwners::owners)
+        .flatMap(saved::under)
+        .filter(it -> !it.allKeys().isEmpty() || saved.allKeys().isEmpty())
+        .orElse(saved);
   }
 
   /** An account's next owners, with those of their keys that some files hold. */

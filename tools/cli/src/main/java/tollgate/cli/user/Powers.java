@@ -173,7 +173,7 @@ final class Powers {
     return rows;
   }
 
-  private static List<String> draws(Call call, Function<Hash, String> nameOf) {
+  static List<String> draws(Call call, Function<Hash, String> nameOf) {
     List<String> rows = new ArrayList<>();
     for (Instance.AssetClaim claim : call.instance().assetDemand()) {
       String purse = TextForm.ADDRESS.format(claim.purse());

@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import picocli.CommandLine.Parameters;
-import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.protocol.Name;
 
@@ -26,8 +25,6 @@ final class PublishedName {
 
   /** Refuses an answer about another deployment than the one that the user pinned. */
   void requirePin(Hash found) {
-    if (!References.pin(publisher).orElse(found).equals(found)) {
-      throw Failure.of("replaced", "that name now belongs to another deployment, " + found);
-    }
+    References.requirePin(publisher, found);
   }
 }

@@ -163,6 +163,10 @@ final class PurseCommand {
     lines.add(row("address", address));
     lines.add(row("spent by", PurseFile.describe(purse)));
     purse.policy().keys().forEach(key -> lines.add(row("owner", key.toText())));
+    lines.add(
+        row(
+            "",
+            "An owner's keys may have been replaced. To see who signs now: tollgate account show"));
     var json = PurseFile.toJson(purse);
     json.remove("payTo");
     json.put("address", address);

@@ -99,20 +99,22 @@ final class Recoveries {
         Ownership ownership = new Ownership(target);
         Signatory next =
             ownership.succeeding(
-                present.recoveredBy(owners.threshold, owners.keys()), owners.atHand());
+                present.recoveredBy(owners.thresholdAfter(present), owners.keys()),
+                owners.atHand());
         Signatory proposers =
             Signatory.of(Signatory.asSeenByGuardians(present), References.signatories(guardians))
                 .as(Role.GUARDIANS);
         int exitCode =
-            signing.change(signing.gatherFor(proposers, guardians.getFirst()), next, console);
+            signing.change(
+                signing.gatherFor(proposers, guardians.getFirst()),
+                next,
+                AccountFile.of(owners.save, next.owners(), owners.atHand()),
+                console);
         if (exitCode == OK && !signing.sending.isDryRun) {
-          AccountFile.create(owners.save, next.owners(), owners.atHand());
           console.progress(
-              "Wrote %s. When the proposal has stood for %s, run: tollgate account finish --from %s"
+              "When the proposal has stood for %s, run: tollgate account finish --from %s"
                   .formatted(
-                      owners.save,
-                      Validity.text(present.guardians().orElseThrow().delayMs()),
-                      owners.save));
+                      Validity.text(present.guardians().orElseThrow().delayMs()), owners.save));
         }
         return exitCode;
       }
@@ -167,7 +169,7 @@ final class Recoveries {
   }
 
   private static CertifiedOwners find(Hash address, Target target) throws IOException {
-    return Session.await(target.session().client().owners(address, 0));
+    return Session.await(target.session().client().owners(address, target.minHeight));
   }
 
   static List<String> rows(CertifiedOwners found) {
@@ -184,7 +186,7 @@ final class Recoveries {
                       "is under way, and can be finished from "
                           + Instant.ofEpochMilli(it.fromMs())));
               rows.add(row("", "To stop it, its owners run: tollgate account cancel"));
-              rows.addAll(AccountCommand.rows("then signed", it.next()));
+              rows.addAll(Roles.ofOwners("then signed", it.next()));
             });
     return rows;
   }
@@ -194,8 +196,11 @@ final class Recoveries {
     rows.add(
         row(
             "guardians",
-            "any %d of these can name new owners, with a notice of %s"
-                .formatted(guardians.threshold(), Validity.text(guardians.delayMs()))));
+            "any %d of these can name new owners, with a notice of %s, since change %d"
+                .formatted(
+                    guardians.threshold(),
+                    Validity.text(guardians.delayMs()),
+                    guardians.serial())));
     guardians.keys().stream().map(PublicKey::toText).forEach(it -> rows.add(row("", it)));
     return rows;
   }

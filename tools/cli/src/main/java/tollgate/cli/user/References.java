@@ -50,6 +50,13 @@ final class References {
     return parts.length == 2 ? Optional.of(id(parts[1])) : Optional.empty();
   }
 
+  /** Refuses another deployment than the one that PUBLISHER@ID pins. */
+  static void requirePin(String publisher, Hash found) {
+    if (!pin(publisher).orElse(found).equals(found)) {
+      throw Failure.of("replaced", "that name now belongs to another deployment, " + found);
+    }
+  }
+
   static boolean isPasted(String reference) {
     // A file that is named like an address must not take its place.
     return TextForm.isHex(reference)
@@ -98,7 +105,9 @@ final class References {
   /** An account's is its name. */
   static PublicKey publicKey(String reference) throws IOException {
     if (!isPasted(reference)) {
-      return signatory(reference).name();
+      return isAccount(reference)
+          ? AccountFile.ownersIn(Path.of(reference)).name()
+          : key(reference).publicKey();
     }
     PublicKey key = PublicKey.of(pasted(TextForm.PUBLIC_KEY, reference));
     // In hexadecimal an address looks the same, and no one could sign for it. This tells apart 15
@@ -115,19 +124,17 @@ final class References {
     if (isPasted(reference)) {
       throw Failure.usage("an address or a public key alone cannot spend. Expected: " + PURSE_HELP);
     }
-    Optional<Signatory> owner = ownerOf(reference);
-    return owner.isPresent()
-        ? Purse.of(owner.get().name())
+    return isMainPurse(reference)
+        ? Purse.of(publicKey(reference))
         : JsonValue.read(Path.of(reference), PurseFile::fromJson);
   }
 
-  /** The key behind a purse, if the purse is named by its key. */
-  static Optional<Signatory> ownerOf(String reference) throws IOException {
-    boolean isKey =
-        developmentKey(reference).isPresent()
-            || JsonValue.read(file(reference, ADDRESS_HELP), json -> json.get("format").text())
-                .equals(KeyFile.FORMAT);
-    return isKey || isAccount(reference) ? Optional.of(signatory(reference)) : Optional.empty();
+  /** Whether a purse is named by its key or its account, and not by a purse file. */
+  static boolean isMainPurse(String reference) throws IOException {
+    return developmentKey(reference).isPresent()
+        || List.of(KeyFile.FORMAT, AccountFile.FORMAT)
+            .contains(
+                JsonValue.read(file(reference, ADDRESS_HELP), json -> json.get("format").text()));
   }
 
   static Hash address(String reference) throws IOException {

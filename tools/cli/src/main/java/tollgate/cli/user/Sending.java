@@ -1,7 +1,6 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Fate;
 import tollgate.client.Options;
 import tollgate.codec.Hash;
+import tollgate.protocol.Call;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
@@ -61,13 +61,15 @@ final class Sending {
       description = "Look up the names that it calls in nothing older.")
   long minHeight;
 
+  private boolean mayHaveRun;
+
   Target open() {
     target.minHeight = minHeight;
     target.form = form;
     return target;
   }
 
-  int dryRun(Deployment deployment, Console console) throws IOException {
+  int dryRun(Deployment deployment, Optional<Call> call, Console console) throws IOException {
     Session session = target.session();
     Receipt receipt = Session.await(session.client().dryRun(deployment));
     List<Hash> messages = SentMessages.idsIn(receipt);
@@ -82,7 +84,7 @@ final class Sending {
         verdict
             + ReceiptText.ofDryRun(receipt, id -> AssetNames.shown(id, session))
             + sites(receipt, session, console));
-    if (withdrawsNothing(deployment, receipt)) {
+    if (withdrawsNothing(call, receipt)) {
       console.progress("Nothing would be withdrawn. " + MAY_RUN);
       return Action.BAD_RESULT;
     }
@@ -90,24 +92,31 @@ final class Sending {
   }
 
   /** For a deployment that is in no file. */
-  int sendNew(Deployment deployment, Console console) throws IOException {
+  int sendNew(Deployment deployment, Call call, Console console) throws IOException {
     requireSigned(deployment);
     Path file = Unsettled.keep(deployment);
     Fate fate = settle(deployment, file, console);
-    Files.deleteIfExists(file);
-    return conclude(deployment, fate, console);
+    // A file that stays does no harm, and must not hide the receipt.
+    var _ = file.toFile().delete();
+    return conclude(deployment, Optional.of(call), fate, console);
   }
 
-  int send(Deployment deployment, Path file, Console console) throws IOException {
+  int send(Deployment deployment, Optional<Call> call, Path file, Console console)
+      throws IOException {
     requireSigned(deployment);
-    Fate fate = settle(deployment, file, console);
-    return conclude(deployment, fate, console);
+    return conclude(deployment, call, settle(deployment, file, console), console);
   }
 
-  private int conclude(Deployment deployment, Fate fate, Console console) throws IOException {
+  /** False until a deployment is sent, and again once it is known to have done nothing. */
+  boolean mayHaveRun() {
+    return mayHaveRun;
+  }
+
+  private int conclude(Deployment deployment, Optional<Call> call, Fate fate, Console console)
+      throws IOException {
     CertifiedReceipt proof = Session.receiptOf(deployment, fate);
     int exitCode = report(proof, target.session(), console);
-    if (withdrawsNothing(deployment, proof.receipt())) {
+    if (withdrawsNothing(call, proof.receipt())) {
       console.progress("Nothing was withdrawn. " + MAY_RUN);
       return Action.BAD_RESULT;
     }
@@ -115,10 +124,10 @@ final class Sending {
   }
 
   /** The ledger announces each withdrawal that finds something posted. */
-  private static boolean withdrawsNothing(Deployment deployment, Receipt receipt) {
+  private static boolean withdrawsNothing(Optional<Call> call, Receipt receipt) {
     return exitCode(receipt) == Action.OK
         && receipt.effects().events().isEmpty()
-        && ServiceTerms.of(DeploymentFile.callOf(deployment).instance()).withdraws();
+        && call.filter(it -> ServiceTerms.of(it.instance()).withdraws()).isPresent();
   }
 
   /** Fails while the deployment may still run. */
@@ -131,10 +140,19 @@ final class Sending {
     Fate fate;
     try {
       console.progress("sending " + deployment.id());
+      mayHaveRun = true;
       fate = target.session().client().submit(deployment).join().fate();
     } finally {
       Runtime.getRuntime().removeShutdownHook(lastWords);
     }
+    mayHaveRun =
+        switch (fate) {
+          case Fate.Final(CertifiedReceipt proof) ->
+              proof.receipt().status() != Receipt.Status.REFUSED
+                  && proof.receipt().status() != Receipt.Status.FAULTED;
+          case Fate.Invalid _, Fate.Expired _ -> false;
+          case Fate.Unknown _ -> true;
+        };
     if (fate instanceof Fate.Unknown(Problem last) && last.code() != ErrorCode.PRUNED) {
       throw Unsettled.advise(Session.failureOf(deployment, fate), deployment, file);
     }
@@ -196,7 +214,12 @@ final class Sending {
   }
 
   private static String sites(Receipt receipt, Session session, Console console) {
-    return console.isJson() ? "" : FaultSites.of(receipt, session);
+    try {
+      return console.isJson() ? "" : FaultSites.of(receipt, session);
+    } catch (Failure unanswered) {
+      console.progress("the service that faulted could not be named: " + unanswered.getMessage());
+      return "";
+    }
   }
 
   static String describe(CertifiedReceipt proof) {

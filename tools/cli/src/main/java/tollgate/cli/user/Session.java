@@ -20,6 +20,7 @@ import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
 import tollgate.schema.Asset;
@@ -104,11 +105,16 @@ final class Session implements AutoCloseable {
 
   /** The tokens at the genesis. */
   long supply() {
-    return await(client.balance(Hash.ZERO, 0), timeoutMs())
-        .certified()
-        .checkpoint()
-        .supply()
-        .genesis();
+    return await(checkpoint(client), timeoutMs()).supply().genesis();
+  }
+
+  /** The version of the rules in force. A validator's status is only its word. */
+  static CompletableFuture<Long> rules(Client client) {
+    return checkpoint(client).thenApply(it -> (long) it.rules());
+  }
+
+  private static CompletableFuture<Checkpoint> checkpoint(Client client) {
+    return client.balance(Hash.ZERO, 0).thenApply(it -> it.certified().checkpoint());
   }
 
   <T> T read(Function<ValidatorApi, CompletableFuture<T>> question) {

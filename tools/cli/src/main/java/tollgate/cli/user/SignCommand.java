@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.client.Signatory;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.UserKey;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
@@ -70,13 +73,24 @@ final class SignCommand implements Action {
     for (String reference : references) {
       List<UserKey> all = References.signatory(reference).allKeys();
       if (all.isEmpty()) {
-        throw Failure.usage("none of the keys of " + reference + " is here");
+        Failure failure = Failure.usage("none of the keys of " + reference + " is here");
+        AccountFile.lapsesIn(reference).forEach(it -> failure.explained(it.text()));
+        throw failure;
       }
       List<UserKey> listed =
           all.stream().filter(it -> deployment.intent().keys().contains(it.publicKey())).toList();
       found.addAll(listed.isEmpty() ? all : listed);
     }
     return found;
+  }
+
+  /** The keys and accounts, among those that were named, through which a key was given. */
+  private List<PublicKey> meantBy(UserKey key) throws IOException {
+    return References.signatories(Stream.concat(keys.stream(), sponsors.stream()).toList()).stream()
+        .filter(
+            it -> it.allKeys().stream().anyMatch(own -> own.publicKey().equals(key.publicKey())))
+        .map(Signatory::name)
+        .toList();
   }
 
   private Deployment signed(Deployment checked, Audit audit, Optional<Long> deposit)
@@ -100,10 +114,10 @@ final class SignCommand implements Action {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
       for (UserKey key : keysIn(keys, deployment)) {
-        deployment = sponsorLimit.coSign(deployment, key);
+        deployment = sponsorLimit.coSign(deployment, key, meantBy(key));
       }
       for (UserKey key : keysIn(sponsors, deployment)) {
-        deployment = SponsorLimit.sponsor(deployment, key);
+        deployment = SponsorLimit.sponsor(deployment, key, meantBy(key));
       }
       if (deposit.isEmpty()) {
         sponsorLimit.checkUnknownDeposit(checked, deployment);

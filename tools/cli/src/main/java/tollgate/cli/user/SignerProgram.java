@@ -3,9 +3,9 @@ package tollgate.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -21,6 +21,7 @@ import tollgate.protocol.Deployment;
 /** A key that another program keeps. docs/accounts.md says how that is called. */
 record SignerProgram(Path program, OutsideKey key) implements UserKey {
   private static final int ANSWER_BYTES_MAX = 4096;
+  private static final Duration SIZE_CHECK_PERIOD = Duration.ofMillis(20);
   private static final Pattern PEM =
       Pattern.compile("-----BEGIN PUBLIC KEY-----([\\w+/=\\s]+)-----END PUBLIC KEY-----");
 
@@ -66,44 +67,47 @@ record SignerProgram(Path program, OutsideKey key) implements UserKey {
     }
   }
 
-  /** It may wait for a person, so it has no time limit. */
+  /**
+   * It may wait for a person, so it has no time limit. It answers into a file, since a pipe stays
+   * open for as long as any agent lives that it has started.
+   */
   private static byte[] ask(Path program, String verb, byte[] statement, String input) {
     try {
       Path statementFile = Files.write(Files.createTempFile("statement", ""), statement);
       Path inputFile = Files.writeString(Files.createTempFile("deployment", ".json"), input);
+      Path answerFile = Files.createTempFile("answer", "");
       try {
         ProcessBuilder builder = new ProcessBuilder(program.toString(), verb);
         if (statement.length > 0) {
           builder.command().add(statementFile.toString());
         }
+        builder.redirectInput(inputFile.toFile()).redirectOutput(answerFile.toFile());
         return answerOf(
-            program,
-            builder
-                .redirectInput(inputFile.toFile())
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start());
+            program, builder.redirectError(ProcessBuilder.Redirect.INHERIT).start(), answerFile);
       } finally {
         Files.delete(statementFile);
         Files.delete(inputFile);
+        Files.delete(answerFile);
       }
-    } catch (IOException e) {
+    } catch (IOException | InterruptedException e) {
       throw failure(program, "could not be run: " + e.getMessage());
     }
   }
 
-  private static byte[] answerOf(Path program, Process process) throws IOException {
-    try (InputStream out = process.getInputStream()) {
-      byte[] answer = out.readNBytes(ANSWER_BYTES_MAX);
-      if (answer.length == ANSWER_BYTES_MAX) {
+  private static byte[] answerOf(Path program, Process process, Path answer)
+      throws IOException, InterruptedException {
+    boolean hasEnded;
+    do {
+      hasEnded = process.waitFor(SIZE_CHECK_PERIOD);
+      if (Files.size(answer) >= ANSWER_BYTES_MAX) {
         process.destroy();
         throw failure(program, "gave too long an answer");
       }
-      int exitCode = process.onExit().join().exitValue();
-      if (exitCode != 0) {
-        throw failure(program, "declined, with exit code " + exitCode);
-      }
-      return answer;
+    } while (!hasEnded);
+    if (process.exitValue() != 0) {
+      throw failure(program, "declined, with exit code " + process.exitValue());
     }
+    return Files.readAllBytes(answer);
   }
 
   private static Failure failure(Path program, String why) {

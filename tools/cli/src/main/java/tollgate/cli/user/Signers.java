@@ -13,6 +13,7 @@ import tollgate.cli.ReceiptText;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
+import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Receipt;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Particulars;
@@ -21,12 +22,20 @@ import tollgate.schema.Particulars;
 record Signers(Map<Hash, Particulars> byId) {
   /** Receipts are still worth showing if this fails. */
   static Signers of(List<Receipt> receipts, Session session, Console console) {
+    if (receipts.isEmpty()) {
+      return new Signers(Map.of());
+    }
     try {
       return new Signers(Session.await(session.client().particulars(receipts)));
     } catch (Failure failure) {
       console.progress("the signers could not be read: " + failure.getMessage());
       return new Signers(Map.of());
     }
+  }
+
+  /** Whether it may be a change of keys, which a receipt does not show, and an owner must see. */
+  static boolean mayChangeKeys(Receipt receipt) {
+    return receipt.program().equals(EmptyBlock.PROGRAM.hash());
   }
 
   /** What a saved receipt says of them, if that hashes to its id. */
@@ -57,14 +66,18 @@ record Signers(Map<Hash, Particulars> byId) {
             "signer",
             receipt.isOfMessage()
                 ? "none: a service sent it"
-                : "not known. Only a node that keeps its cut can tell, such as an archive");
+                : "not known. Only a node that keeps its cut can tell, such as an archive")
+        + (mayChangeKeys(receipt)
+            ? "\n"
+                + ReceiptText.row(
+                    "warning", "it may change keys, or propose to. See: tollgate account show")
+            : "");
   }
 
   private static List<String> rowsOf(Particulars found) {
-    List<String> rows = new ArrayList<>();
-    found.signers().forEach(it -> rows.add(ReceiptText.row("signer", TextForm.ADDRESS.format(it))));
+    List<String> rows = new ArrayList<>(Roles.rows(found));
     if (found.intent().concernsOwners()) {
-      found.intent().keys().forEach(it -> rows.add(ReceiptText.row("signed by", it.toText())));
+      rows.addAll(Roles.keyRows(found.intent(), _ -> "signed by"));
     }
     if (found.program().isEmpty()) {
       rows.add(ReceiptText.row("program", found.intent().program() + ", which no validator keeps"));
@@ -81,7 +94,7 @@ record Signers(Map<Hash, Particulars> byId) {
           .flatMap(it -> it.orElse(List.of()).stream())
           .forEach(it -> rows.add(ReceiptText.row("may call", Shown.name(it))));
     }
-    rows.addAll(DeploymentFile.inputsOf(Call.of(found.intent(), found.program().get()).orThrow()));
+    rows.addAll(Description.inputsOf(Call.of(found.intent(), found.program().get()).orThrow()));
     return rows;
   }
 }

@@ -1,8 +1,10 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Role;
 import tollgate.protocol.Window;
+import tollgate.schema.TextFile;
 
 /** Who signs a new deployment, who pays for it, when it is valid, and where it then goes. */
 final class Signing {
@@ -86,6 +89,9 @@ final class Signing {
       })
   @Nullable String validFor;
 
+  private final Map<String, Signatory> signatories = new HashMap<>();
+  private final List<AccountFile.Lapse> lapses = new ArrayList<>();
+
   /** The keys at hand, those who will sign later, and the purses by the program's names. */
   record Party(
       List<Signatory> keys,
@@ -95,6 +101,28 @@ final class Signing {
     /** With the caller's next owners, and those of their keys that are at hand. */
     Party replacingOwners(Signatory next) {
       return new Party(keys, coSigners, purses, Optional.of(next));
+    }
+
+    /**
+     * A key that owns an account which is short of keys was given to sign for that. It signs for
+     * itself too only if it calls, or owns a purse that was named.
+     */
+    private void seatOwners() {
+      List<Signatory> given = List.copyOf(keys);
+      for (Signatory account : given.stream().filter(it -> !it.isComplete()).toList()) {
+        List<Signatory> owners =
+            given.stream()
+                .filter(
+                    it -> it.role() == Role.OWNERS && account.owners().find(it.name()).isPresent())
+                .filter(it -> !it.name().equals(account.name()) || it.owners().version() == 0)
+                .toList();
+        keys.replaceAll(it -> it.equals(account) ? account.with(owners) : it);
+        keys.subList(1, keys.size()).removeIf(it -> owners.contains(it) && !ownsAPurse(it.name()));
+      }
+    }
+
+    private boolean ownsAPurse(PublicKey name) {
+      return purses.values().stream().anyMatch(it -> it.policy().keys().contains(name));
     }
 
     List<UserKey> allKeys() {
@@ -140,7 +168,7 @@ final class Signing {
     }
   }
 
-  /** The purse {@code wallet}, if one is named, also pays and calls unless another is. */
+  /** The purse {@code wallet}, if one is named, calls. It also pays, unless another does. */
   Party gatherWithWallet(@Nullable String wallet) throws IOException {
     if (wallet == null) {
       return gather(Map.of());
@@ -148,8 +176,8 @@ final class Signing {
     if (payer == null) {
       payer = wallet;
     }
-    if (keys.isEmpty() && !References.isPasted(wallet) && References.ownerOf(wallet).isPresent()) {
-      keys = List.of(wallet);
+    if (!References.isPasted(wallet) && References.isMainPurse(wallet)) {
+      keys = Stream.concat(Stream.of(wallet), keys.stream()).toList();
     }
     return gather(Map.of("wallet", wallet));
   }
@@ -189,11 +217,37 @@ final class Signing {
     return finish(draft(EmptyBlock.PROGRAM, party).build(), party, console);
   }
 
+  /**
+   * The same, with the account file that the change calls for. That is on disk before the old keys
+   * can be revoked, and is taken back only if the change is known to have done nothing.
+   */
+  int change(Party signers, Signatory next, AccountFile.Unwritten file, Console console)
+      throws IOException {
+    Party party = signers.replacingOwners(next);
+    Signed signed = sign(draft(EmptyBlock.PROGRAM, party).build(), party, console);
+    if (sending.isDryRun) {
+      return deliver(signed, console);
+    }
+    TextFile.create(file.path(), file.text());
+    boolean isSaved = false;
+    try {
+      console.progress("Wrote " + file.path() + ", for use once the change has run");
+      int exitCode = deliver(signed, console);
+      isSaved = out != null;
+      return exitCode;
+    } finally {
+      if (!isSaved && !sending.mayHaveRun()) {
+        Files.deleteIfExists(file.path());
+        console.progress("Removed " + file.path() + ", since nothing has changed");
+      }
+    }
+  }
+
   Party gather(Map<String, String> namedPurses) throws IOException {
     Party party =
         new Party(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>(), Optional.empty());
     for (String key : keys) {
-      party.keys().add(References.signatory(key));
+      party.keys().add(signatory(key));
     }
     for (String coSigner : coSigners) {
       party.coSigners().add(References.publicKey(coSigner));
@@ -207,6 +261,7 @@ final class Signing {
     for (Map.Entry<String, String> purse : namedPurses.entrySet()) {
       add(party, purse.getKey(), purse.getValue());
     }
+    party.seatOwners();
     if (keys.isEmpty() && party.isPayerFirstOfSeveral()) {
       throw Failure.usage(
           "say who calls, with --key: otherwise the deployment would speak for whoever pays its fuel");
@@ -274,16 +329,21 @@ final class Signing {
   }
 
   int finish(Deployment drafted, Party party, Console console) throws IOException {
+    return deliver(sign(drafted, party, console), console);
+  }
+
+  private record Signed(Deployment deployment, Description description) {}
+
+  /** No key is asked before the checks have passed. A file is shown once it has been written. */
+  private Signed sign(Deployment drafted, Party party, Console console) throws IOException {
     Deployment unsigned = withOwners(drafted, party);
     Deployment deployment =
         out != null && party.awaitsSigners()
             ? DepositQuote.asCeiling(unsigned, sending.target)
             : unsigned;
-    for (UserKey key : party.allKeys()) {
-      if (deployment.awaitedSigners().contains(key.publicKey())) {
-        deployment = sponsorLimit.sign(deployment, key, party.isCallers(key));
-      }
-    }
+    lapses.stream()
+        .filter(it -> !it.isMissing() || party.awaitsSigners())
+        .forEach(it -> console.progress("warning: " + it.text()));
     for (Purse purse : deployment.intent().purses()) {
       int missing = purse.policy().signersMissing(deployment.intent().signers());
       if (missing > 0) {
@@ -298,27 +358,52 @@ final class Signing {
       }
     }
     recipients.check(sending.target);
-    if (out == null && sending.isDryRun) {
-      return sending.dryRun(deployment, console);
-    }
     Call call = DeploymentFile.callOf(deployment);
-    Optional<Long> deposit = DepositQuote.of(deployment, call, sending.target);
+    Description description =
+        new Description(
+            call,
+            DepositQuote.of(deployment, call, sending.target),
+            out == null
+                ? Powers.assetRows(call, sending.target.session())
+                : Powers.rows(call, sending.target, false));
     if (out == null) {
-      Powers.assetRows(call, sending.target.session()).forEach(console::progress);
-      if (deposit.isEmpty() || deposit.get() > 0) {
-        console.progress(DepositQuote.describe(deposit, call));
-      }
-      return sending.sendNew(deployment, console);
+      description.announce(console);
     }
-    List<String> powers = Powers.rows(call, sending.target, false);
+    for (UserKey key : party.allKeys()) {
+      if (deployment.awaitedSigners().contains(key.publicKey())) {
+        deployment = sponsorLimit.sign(deployment, key, party.isCallers(key));
+      }
+    }
+    return new Signed(deployment, description);
+  }
+
+  private int deliver(Signed signed, Console console) throws IOException {
+    Deployment deployment = signed.deployment();
+    Description shown = signed.description();
+    if (out == null) {
+      return sending.isDryRun
+          ? sending.dryRun(deployment, Optional.of(shown.call()), console)
+          : sending.sendNew(deployment, shown.call(), console);
+    }
     DeploymentFile.create(out, deployment);
-    DeploymentFile.show(console, out, deployment, deposit, powers);
+    DeploymentFile.show(console, out, deployment, shown.deposit(), shown.powers());
     return Action.OK;
   }
 
-  private static void add(Party party, String name, String purse) throws IOException {
+  private void add(Party party, String name, String purse) throws IOException {
     party.purses().put(name, References.purse(purse));
-    References.ownerOf(purse).ifPresent(party.keys()::add);
+    if (References.isMainPurse(purse)) {
+      party.keys().add(signatory(purse));
+    }
+  }
+
+  private Signatory signatory(String reference) throws IOException {
+    if (!signatories.containsKey(reference)) {
+      Signatory saved = References.signatory(reference);
+      signatories.put(reference, new Ownership(sending.target).present(saved));
+      lapses.addAll(AccountFile.lapsesIn(reference));
+    }
+    return signatories.get(reference);
   }
 
   private UserKey developmentKey() throws IOException {

@@ -1,9 +1,12 @@
 package tollgate.cli.user;
 
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.UserKey;
+import tollgate.protocol.Consent;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Sponsorship;
 
@@ -20,20 +23,38 @@ final class SponsorLimit {
     if (allowsDraws || !Sponsorship.isSponsor(deployment.intent(), key.publicKey())) {
       return deployment.fundedBy(key);
     }
-    return isCallers
-        ? unless(Sponsorship.excessBesideCalling(deployment, key.publicKey()), deployment, key)
-        : sponsor(deployment, key);
+    requireOnlyFuel(
+        isCallers
+            ? Sponsorship.excessBesideCalling(deployment, key.publicKey())
+            : Sponsorship.excess(deployment, key.publicKey()));
+    return deployment.fundedBy(key);
   }
 
   /** For a file, whose writer chose this key's role. To sign again gives nothing more. */
-  Deployment coSign(Deployment deployment, UserKey key) {
-    return allowsDraws || !deployment.awaitedSigners().contains(key.publicKey())
-        ? deployment.fundedBy(key)
-        : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
+  Deployment coSign(Deployment deployment, UserKey key, List<PublicKey> meant) {
+    if (!deployment.awaitedSigners().contains(key.publicKey())) {
+      return deployment.fundedBy(key, deployment.intent().signers());
+    }
+    requireConsent(deployment, key, meant);
+    if (!allowsDraws) {
+      requireOnlyFuel(Sponsorship.excessInAnyRole(deployment, key.publicKey()));
+    }
+    return deployment.fundedBy(key, meant);
   }
 
-  static Deployment sponsor(Deployment deployment, UserKey key) {
-    return unless(Sponsorship.excess(deployment, key.publicKey()), deployment, key);
+  static Deployment sponsor(Deployment deployment, UserKey key, List<PublicKey> meant) {
+    requireOnlyFuel(Sponsorship.excess(deployment, key.publicKey()));
+    requireConsent(deployment, key, meant);
+    return deployment.fundedBy(key, meant);
+  }
+
+  private static void requireConsent(Deployment deployment, UserKey key, List<PublicKey> meant) {
+    Optional<String> excess = Consent.excess(deployment, key.publicKey(), meant);
+    if (excess.isPresent()) {
+      throw Failure.of("signs-for-another", excess.get())
+          .explained(
+              "Nothing was signed. To see for whom each key signs, leave --key out. If you mean them all, give a --key for each: an account's file, or the key's own.");
+    }
   }
 
   /** For a file whose deposit nothing bounds, before its new signatures are saved. */
@@ -52,13 +73,12 @@ final class SponsorLimit {
     }
   }
 
-  private static Deployment unless(Optional<String> excess, Deployment deployment, UserKey key) {
+  private static void requireOnlyFuel(Optional<String> excess) {
     if (excess.isPresent()) {
       throw Failure.of(
               "sponsor-gives-more", "a sponsor gives only fuel and deposit, but " + excess.get())
           .explained(
               "Nothing was signed. If the deployment is your own, or you mean to give that, sign with --key and --allow-draws. To be sponsored, the user signs first, and the program draws on a `purse wallet`.");
     }
-    return deployment.fundedBy(key);
   }
 }

@@ -21,6 +21,7 @@ import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 import tollgate.crypto.Committee;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
@@ -31,6 +32,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.AssetBalances;
 import tollgate.schema.Balances;
+import tollgate.schema.CertifiedOwners;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Particulars;
@@ -40,7 +42,7 @@ import tollgate.schema.Shapes;
 @Command(
     name = "verify",
     description =
-        "Checks a saved receipt, history, balance, page of rows or checkpoint against a network file. Offline.")
+        "Checks a saved receipt, history, balance, account, page of rows or checkpoint against a network file. Offline.")
 final class VerifyCommand implements Action {
   /** A file that release 0.3.0 saved has none of these. */
   private static final Set<String> ADDED_FIELDS =
@@ -121,7 +123,11 @@ final class VerifyCommand implements Action {
       checked.addAll(Particulars.FIELDS);
     }
     for (String name : checked) {
-      requireSame(name, saved, proved, !ADDED_FIELDS.contains(name));
+      requireSame(
+          name,
+          saved,
+          proved,
+          !ADDED_FIELDS.contains(name) && !Particulars.ADDED_FIELDS.contains(name));
       if (saved.find(Json.EXACT).isPresent()) {
         requireSame(name, saved.get(Json.EXACT), proved.find(Json.EXACT).orElse(proved), false);
       }
@@ -257,10 +263,30 @@ final class VerifyCommand implements Action {
       List<String> lines = all.proofs().stream().map(it -> describe(it, all.certified())).toList();
       return new Claim(all.isValid(committee), Shapes.of(all), String.join("\n", lines));
     }
+    if (saved.find("owners").isPresent()) {
+      return claimOfOwners(Decoder.whole(bytes, CertifiedOwners::decode), committee);
+    }
+    if (saved.find("stateRoot").isEmpty()) {
+      throw Failure.of(
+          "not-certified", file + " is of no kind that verify takes, or lacks a field");
+    }
     CertifiedCheckpoint proof = Decoder.whole(bytes, CertifiedCheckpoint::decode);
     String text =
         "state " + proof.checkpoint().stateRoot() + " at height " + proof.checkpoint().height();
     return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+  }
+
+  private static Claim claimOfOwners(CertifiedOwners found, Committee committee) {
+    if (!found.proof().isIn(found.certified().checkpoint().stateRoot())) {
+      return new Claim(false, Json.object(), "");
+    }
+    String text =
+        "%s at height %d\n%s"
+            .formatted(
+                TextForm.ADDRESS.format(found.proof().address()),
+                found.height(),
+                String.join("\n", AccountReport.rows(found, Optional.empty())));
+    return new Claim(found.certified().isValid(committee), found.toJson(), text);
   }
 
   private static AssetBalances assetsBeside(CertifiedBalance tokens, JsonValue saved) {

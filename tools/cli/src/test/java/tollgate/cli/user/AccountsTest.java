@@ -6,7 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,6 +24,7 @@ import tollgate.client.Draft;
 import tollgate.client.Fate;
 import tollgate.client.Signatory;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.Domain;
 import tollgate.crypto.SigningKey;
 import tollgate.launch.Devnet;
@@ -28,6 +35,8 @@ import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Recovery;
 import tollgate.protocol.Role;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 
 /** Replacing keys, against four real validators. */
@@ -53,12 +62,12 @@ class AccountsTest {
   @Test
   void theManualsAccountOutlivesItsKeys() throws IOException {
     desk.follow("accounts.md");
-    // The old account file must now fall back on Ben's key.
+    // The old account file is left with Ben's key, which is revoked, and the safe's.
     Files.delete(folder.resolve("ann.key"));
-    for (String revoked : List.of("firm.key", "firm.account")) {
-      assertThat(desk.run("transfer 1 --to dev:1 --json --from " + revoked).out())
-          .contains("not-authorized");
-    }
+    assertThat(desk.run("transfer 1 --to dev:1 --json --from firm.key").out())
+        .contains("not-authorized");
+    assertThat(desk.run("transfer 1 --to dev:1 --json --from firm.account").errorCode())
+        .isEqualTo("missing-signature");
     must("transfer 1 --to dev:1 --from mine.account");
   }
 
@@ -190,12 +199,14 @@ class AccountsTest {
     must("submit heir.json");
     desk.awaitLaggards();
     assertThat(must("account show dev:60").out()).contains("RECOVERY");
-    assertThat(must("history dev:60").out().lines())
+    assertThat(must("history dev:60").out().lines().filter(it -> !it.startsWith(" ")))
         .as("the appointment and the proposal")
         .hasSize(2);
+    Files.delete(folder.resolve("heir.account"));
+    must("account show dev:60 --key dev:63 --save heir.account");
     must("account finish --from heir.account --out finish.json");
     assertThat(desk.run("submit finish.json").err()).contains("its recovery can be finished from");
-    must("account owners --from dev:60 --owner dev:64 --save guarded.account");
+    must("account owners --from dev:60 --owner dev:64 --keep-guardians --save guarded.account");
     desk.awaitLaggards();
     assertThat(must("account show dev:60").out()).contains("guardians").doesNotContain("RECOVERY");
     assertThat(AccountFile.ownersIn(folder.resolve("guarded.account")).guardians()).isPresent();
@@ -278,6 +289,238 @@ class AccountsTest {
         "call operator.account carriers register --arg profile=Reefers --from dev:22 --payer operator.purse --out call.json");
     must("sign call.json --sponsor operator.account");
     must("submit call.json");
+  }
+
+  @Test
+  void aReplacementKeepsTheThresholdAndAsksAboutGuardians() throws IOException {
+    String three = " --owner dev:71 --owner dev:72 --owner dev:";
+    settled("account owners --from dev:70 --threshold 2 --save trio.account" + three + 73);
+    settled("account guardians --from trio.account --guardian dev:75");
+    String replace = "account owners --from trio.account --save trio2.account" + three + 74;
+    assertThat(desk.run(replace).err()).contains("--dismiss-guardians", publicKey(75));
+    assertThat(
+            desk.run(
+                    "account owners --from trio.account --owner dev:71 --keep-guardians --save one.account")
+                .err())
+        .contains("--threshold");
+    assertThat(settled(replace + " --dismiss-guardians").err()).contains("by any 2 of these keys");
+    assertThat(must("account show dev:70").out())
+        .contains("by any 2 of")
+        .doesNotContain("guardians");
+  }
+
+  @Test
+  void anAccountFileIsWrittenUnlessTheChangeHasDoneNothing() throws IOException {
+    settled("account owners --from dev:76 --owner dev:77 --save first.account");
+    // Validators that will not take it now cannot say that it will never run.
+    Call late = desk.run("account owners --from dev:76 --owner dev:78 --save late.account --json");
+    assertThat(late.errorCode()).isEqualTo("no-receipt");
+    assertThat(folder.resolve("late.account")).exists();
+    assertThat(
+            desk.run(
+                    "account owners --from first.account --owner "
+                        + publicKey(78)
+                        + " --save unsent.account --json")
+                .errorCode())
+        .isEqualTo("missing-signature");
+    assertThat(folder.resolve("unsent.account")).doesNotExist();
+  }
+
+  @Test
+  void aProposalNeverReadsAsTheOwnersAct() throws IOException {
+    settled("account guardians --from dev:82 --guardian dev:83");
+    String made =
+        settled(
+                "account recover dev:82 --guardian dev:83 --owner dev:84 --save taken.account --json")
+            .out();
+    long height = JsonValue.parse(made).get("height").nat();
+    String trail = must("history dev:82 --intents --limit 1 --json").out();
+    assertThat(JsonValue.parse(trail).get("receipts").list(it -> it.get("role").text()))
+        .containsExactly("guardians");
+    Files.writeString(folder.resolve("trail.json"), trail);
+    for (String line :
+        List.of(
+            "verify trail.json",
+            "history dev:82 --limit 1",
+            "events dev:82 --count 1 --after " + (height - 1))) {
+      assertThat(must(line).out())
+          .contains("whose owners have not signed", "proposes", publicKey(84))
+          .doesNotContain("signer      " + address(82));
+    }
+    Files.writeString(folder.resolve("trail.json"), trail.replace("\"guardians\",", "\"owners\","));
+    assertThat(desk.run("verify trail.json --json").errorCode()).isEqualTo("altered");
+  }
+
+  @Test
+  void aSecondPurseShowsItsAccountsKeysAndAProofVerifies() throws IOException {
+    must("purse new ops.purse --owner dev:85 --label ops");
+    settled("account owners --from dev:85 --owner dev:86 --save ops.account");
+    assertThat(must("account show ops.purse").out())
+        .contains(publicKey(86))
+        .doesNotContain(publicKey(85));
+    String pasted =
+        TextForm.ADDRESS.format(References.address(folder.resolve("ops.purse").toString()));
+    assertThat(must("account show " + pasted).out())
+        .contains("no record")
+        .doesNotContain("signed for");
+
+    String saved = must("account show dev:85 --json").out();
+    Files.writeString(folder.resolve("owners.json"), saved);
+    assertThat(must("verify owners.json").out()).contains("verified", publicKey(86));
+    Files.writeString(folder.resolve("owners.json"), saved.replace(publicKey(86), publicKey(87)));
+    assertThat(desk.run("verify owners.json --json").errorCode()).isEqualTo("altered");
+  }
+
+  @Test
+  void anOwnersKeySignsForTheAccountThatCalls() throws IOException {
+    Files.writeString(
+        folder.resolve("who.rho"),
+        "purse op\nservice \"who/1\" ends by 4000000000000 to op { method ask(): Address { return caller() } }");
+    must("deploy who.rho --key dev:88");
+    settled(
+        "account owners --from dev:88 --owner dev:89 --owner dev:90 --owner dev:91 --threshold 2 --save all.account");
+    must("account show dev:88 --key dev:89 --save part.account");
+    for (String other : List.of("dev:90", "dev:91")) {
+      String made = must("call dev:88 who/1 ask --json --from part.account --key " + other).out();
+      String id = JsonValue.parse(made).get("id").text();
+      assertThat(
+              must("receipt --wait " + id)
+                  .out()
+                  .lines()
+                  .filter(it -> it.matches(" +(caller|signer) .*")))
+          .containsExactly("  caller      " + address(88), "  signer      " + address(88));
+    }
+    assertThat(must("name dev:88 who/1").out())
+        .contains("stays taken")
+        .doesNotContain("Another can");
+    settled(
+        "account allow dev:92 --from all.account --daily 900 --method dev:88/who/1/ask --save asker.account");
+    must("call dev:88 who/1 ask --from asker.account");
+  }
+
+  @Test
+  void aLimitedKeysFileOutlivesARenewalButSignsNoLongWindow() throws IOException {
+    String allow = "account allow dev:94 --from dev:93 --daily 900 --payee dev:1";
+    settled(allow + " --save clerk.account");
+    settled(allow);
+    must("transfer 5 --from clerk.account --to dev:1");
+    assertThat(
+            desk.run("transfer 5 --from clerk.account --to dev:1 --valid-for 3d --out long.json")
+                .err())
+        .contains("can never run");
+    assertThat(folder.resolve("long.json")).doesNotExist();
+  }
+
+  @Test
+  void anAccountFileOutlivesABadKeyFileAndLinks() throws IOException {
+    Files.createSymbolicLink(
+        folder.resolve("link"), Files.createDirectories(folder.resolve("far/off")));
+    List.of("k1", "k2", "k3").forEach(it -> must("key new " + it + ".key"));
+    // The desk would take a name that ends in .account for one in its own folder.
+    Path saved = folder.resolve("link/firm");
+    settled(
+        "account owners --from dev:95 --owner k1.key --owner k2.key --owner k3.key --threshold 2 --save "
+            + saved);
+    Files.createSymbolicLink(folder.resolve("linked.account"), saved);
+    Files.writeString(folder.resolve("k2.key"), "");
+    assertThat(must("transfer 1 --to dev:1 --from " + saved).err())
+        .contains("k2.key, which was passed over");
+    Files.delete(folder.resolve("k2.key"));
+    must("key new k2.key");
+    assertThat(must("transfer 1 --to dev:1 --from linked.account").err())
+        .contains("holds another key");
+    Files.delete(folder.resolve("k3.key"));
+    assertThat(desk.run("transfer 1 --to dev:1 --from linked.account").err())
+        .contains("k3.key", "must sign");
+  }
+
+  @Test
+  void aFileThatLacksItsProgramIsCheckedAndReportedOnce() throws IOException {
+    settled("transfer 5 --from dev:96 --to dev:1");
+    must("transfer 7 --from dev:96 --to dev:1 --out bare.json");
+    Path file = folder.resolve("bare.json");
+    DeploymentFile.replace(file, DeploymentFile.read(file).withoutProgram());
+    Call sent = must("submit bare.json --json");
+    assertThat(sent.out().lines()).hasSize(1);
+    assertThat(sent.err()).contains("amount = 7");
+  }
+
+  @Test
+  void aSignerIsNotAwaitedPastItsExit() throws IOException {
+    Path signer = folder.resolve("agent.sh");
+    // Its agent lives until the test is over, and keeps the signer's output open.
+    Files.writeString(
+        signer,
+        """
+        #!/bin/sh
+        (while [ -e "$0" ]; do sleep 0.1; done) 2>/dev/null &
+        echo no key
+        sleep 0.3
+        """);
+    Files.setPosixFilePermissions(signer, PosixFilePermissions.fromString("rwx------"));
+    try {
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> desk.run("key new agent.key --signer " + signer).err()))
+          .succeedsWithin(Duration.ofMinutes(1), InstanceOfAssertFactories.STRING)
+          .contains("gave no public key");
+    } finally {
+      Files.delete(signer);
+    }
+  }
+
+  @Test
+  void noValidatorsWordHidesAReplacedOwner() throws IOException {
+    settled("account owners --from dev:97 --owner dev:98 --save held.account");
+    settled("account owners --from dev:98 --owner dev:99 --save holder.account");
+    NetworkFile real = NetworkFile.read(desk.net());
+    Map<String, Object> status = new LinkedHashMap<>();
+    try (Client client = Client.open(real)) {
+      status.putAll(
+          client.validator(0).json(tollgate.client.http.Call.get("/v1/status")).join().fields());
+    }
+    status.put("rules", 7);
+    try (StandIns liars =
+        new StandIns(
+            real,
+            (_, path) ->
+                Optional.of(new StandIns.Reply(200, status))
+                    .filter(_ -> path.equals("/v1/status")))) {
+      Path file =
+          Files.writeString(folder.resolve("liars.json"), Json.toText(liars.network.toJson()));
+      assertThat(Call.of("account", "show", "dev:97", "--network", file).out())
+          .contains(publicKey(99));
+      assertThat(
+              Call.of(
+                      "transfer",
+                      1,
+                      "--to",
+                      "dev:1",
+                      "--from",
+                      folder.resolve("held.account"),
+                      "--signer",
+                      "dev:2",
+                      "--out",
+                      folder.resolve("lied.json"),
+                      "--network",
+                      file)
+                  .out())
+          .contains(publicKey(99), "That ceiling is signed");
+    }
+  }
+
+  private static String publicKey(int user) {
+    return DevelopmentPurses.key(user).publicKey().toText();
+  }
+
+  private static String address(int user) {
+    return TextForm.ADDRESS.format(Purse.of(DevelopmentPurses.key(user).publicKey()).address());
+  }
+
+  private static Call settled(String words) throws IOException {
+    Call call = must(words);
+    desk.awaitLaggards();
+    return call;
   }
 
   private static Call must(String words) {
