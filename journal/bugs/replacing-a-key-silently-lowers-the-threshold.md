@@ -9,4 +9,4 @@
 
 **Cause.** The default was 1, in `account recover` and TypeScript's `withOwners` and `recoveredBy` too.
 
-**Fix.** The default is the present threshold, and too few owners for it are refused. Every change shows all who will have a right.
+**Fix.** The default is the present threshold, and too few owners for it are refused, except where guardians name a single one. Every change shows all who will have a right.

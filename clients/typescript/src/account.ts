@@ -173,8 +173,11 @@ export class Account {
     );
   }
 
-  /** The account as a recovery will leave it. Nothing that any earlier key has signed holds. As many must sign as now, unless `threshold` is given. */
-  recoveredBy(holders: readonly Holder[], threshold = this.ownersNeeded): Account {
+  /** The account as a recovery will leave it. Nothing that any earlier key has signed holds. Of several owners, as many must sign as now, unless `threshold` is given. */
+  recoveredBy(
+    holders: readonly Holder[],
+    threshold = holders.length === 1 ? 1 : this.ownersNeeded,
+  ): Account {
     const version = this.owners.version + 1;
     const keys = holders.map((it) => ({ key: publicKeyOf(it), serial: version })).sort(byKey);
     return new Account({ ...this.owners, version, threshold, keys, limited: [] }, holders);

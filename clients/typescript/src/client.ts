@@ -73,6 +73,7 @@ import { gistOfTerms, readTerms, type Terms } from "./terms.js";
 import { Testimony } from "./testimony.js";
 import { toAddress } from "./text.js";
 import { bind, type Service } from "./typed-service.js";
+import { Twins } from "./twins.js";
 import { Waits } from "./waits.js";
 
 const ROWS_USUAL = 50;
@@ -157,6 +158,7 @@ export class Client {
   readonly #batchers = new Map<Peer, Partial<Record<Kind, Batcher>>>();
   readonly #assembler: ProofAssembler;
   readonly #waits = new Waits();
+  readonly #twins: Twins;
   #openSubmissions = 0;
 
   constructor(
@@ -173,11 +175,18 @@ export class Client {
       cutReader(this.#roster, this.#options, new AbortController().signal),
     );
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
+    this.#twins = new Twins(this, this.#options.patienceMs);
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
   }
 
   /** Sends the same bytes to validators until their fate is known. It never throws. */
   submit(deployment: Deployment): Promise<Fate> {
+    return deployment.mayHaveTwin
+      ? this.#twins.fateOf(deployment).then((fate) => fate ?? this.#deliver(deployment))
+      : this.#deliver(deployment);
+  }
+
+  #deliver(deployment: Deployment): Promise<Fate> {
     const window = this.#options.form === "short" ? deployment.intent : undefined;
     const bytes = deployment.toBytes();
     const testimony = new Testimony(

@@ -80,7 +80,7 @@ export interface Intent extends Domain, Window, Clauses {
 export const SPONSORED_TOKENS = 10_000n;
 
 /** Anyone may have written one that was received. It is vouched for once its program is checked. */
-type Origin = "own" | "received" | "vouched for";
+type Origin = "own" | "repeatable" | "received" | "vouched for";
 
 /** Keys and accounts. */
 type Meant = readonly { readonly publicKey: PublicKey }[];
@@ -113,11 +113,14 @@ export class Deployment {
     return id;
   }
 
-  static unsigned(intent: Intent, program: Uint8Array): Deployment {
+  /** @param isRepeatable whether its sender chose its nonce, and so may have built it before */
+  static unsigned(intent: Intent, program: Uint8Array, isRepeatable = false): Deployment {
     return new Deployment(
       intent,
       keysOf(intent).map(() => undefined),
       program,
+      undefined,
+      isRepeatable ? "repeatable" : "own",
     );
   }
 
@@ -159,6 +162,15 @@ export class Deployment {
   /** What a co-signer should look at, with the program's hash and the purses. */
   get arguments(): Data[] {
     return decodeArguments(this.intent.arguments);
+  }
+
+  /** Whether it may have been built before, and signed by other keys. Its bytes do not say so. */
+  get mayHaveTwin(): boolean {
+    return this.origin === "repeatable" && this.intent.approvers !== undefined;
+  }
+
+  get #isOwn(): boolean {
+    return this.origin === "own" || this.origin === "repeatable";
   }
 
   get awaitedSigners(): PublicKey[] {
@@ -275,7 +287,7 @@ export class Deployment {
   #demandMeant(key: PublicKey): void {
     if (isSponsor(this.intent, key)) {
       this.#demandSponsored(key, SPONSORED_TOKENS);
-    } else if (this.origin !== "own") {
+    } else if (!this.#isOwn) {
       demandOnlyFuel(excessInAnyRole(this.intent, this.program, key));
       this.#demandFunded(key, [{ publicKey: key }]);
     }
@@ -291,7 +303,7 @@ export class Deployment {
   }
 
   #demandFunded(key: PublicKey, meant: Meant): void {
-    if (this.origin === "own") return;
+    if (this.#isOwn) return;
     demand(
       this.origin !== "received",
       "this deployment was written elsewhere, and its program may be unsafe. Sign what program.checked(deployment) returns, with a program that you have built, or waive the checks with allowingFaults()",
@@ -354,6 +366,12 @@ function demandOnlyFuel(more: string | undefined): void {
     more === undefined,
     `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy or fundedWith`,
   );
+}
+
+/** The same for all intents that differ only in which keys sign for their signers. */
+export function bareIdOf(intent: Intent): Hash {
+  const bare = { ...intent, approvers: undefined, seats: undefined, role: undefined };
+  return encodeIntent(bare, Encoder.tagged("D")).digest();
 }
 
 export function decodeName(from: Decoder): Name {

@@ -64,7 +64,7 @@ export interface Call {
   readonly window?: Window;
   /** A minute, if left out. Co-signers can have 30 days, for which the payer puts up a deposit. */
   readonly validForMs?: number;
-  /** Left out, it is random. The same call with the same nonce and window has the same id. */
+  /** Left out, it is random. The same call with the same nonce and window has the same id. If an account's keys have changed it has another, and `submit` ends with the first one's receipt. */
   readonly nonce?: bigint;
   /**
    * The most that the paying purse puts up, or the ledger refuses the call. It needs rules 8. Left
@@ -165,6 +165,7 @@ export class Program {
     const unsigned = Deployment.unsigned(
       ceiling === null ? intent : { ...intent, ceiling },
       this.bytes,
+      call.nonce !== undefined,
     );
     return signedAtHand(unsigned, this.bytes, call.signers);
   }

@@ -48,12 +48,17 @@ export class TypedCall<T> {
     const awaited = signed.awaitedSigners;
     demand(awaited.length === 0, `the call is not yet signed by ${awaited.join(", ")}`);
     const fate = await this.client.submit(signed);
-    return fate.kind === "final" ? this.endingIn(fate.receipt) : fate;
+    return fate.kind === "final" ? this.#ending(fate.receipt) : fate;
   }
 
   /** Reads its receipt, for when someone else has submitted it. */
   endingIn(receipt: Certified<FinalReceipt>): Ending<T> {
     demand(receipt.id === this.deployment.id, "the receipt is another deployment's");
+    return this.#ending(receipt);
+  }
+
+  /** The receipt may be that of the same call as other keys have signed it. */
+  #ending(receipt: Certified<FinalReceipt>): Ending<T> {
     if (receipt.status === "refused")
       return { kind: "refused", message: receipt.refusal.code, receipt };
     if (receipt.status === "faulted")

@@ -407,3 +407,29 @@ test("a key that is kept elsewhere pays and sponsors a file, with every check", 
   await assert.rejects(dear.sponsoredWith(outside), /ceiling/);
   assert.ok((await dear.sponsoredWith(outside, 20_000n)).isAuthorized(net.network));
 });
+
+test("a payment that is built again pays once, whichever keys sign it", async () => {
+  const first = Account.first(SigningKey.development(33));
+  const firm = first.withOwners([cy, di], 1);
+  await net.reach((await net.submit(replaceOwners(net.network, first, firm))).height);
+  const window = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 500_000 };
+  const pay = async (key: SigningKey, nonce: bigint, client = net.client) => {
+    const signers = [new Account(firm.owners, [key])] as const;
+    const fate = await client.submit(
+      transfer.call(net.network, { ...payment, signers, window, nonce }),
+    );
+    assert.ok(fate.kind === "final" && fate.receipt.status === "executed");
+    return fate.receipt;
+  };
+  const nonces = Array.from({ length: 20 }, (_, i) => BigInt(i));
+  const paid = await Promise.all(nonces.map((it) => pay(cy, it)));
+  assert.equal(new Set(paid.map(({ id }) => id)).size, nonces.length);
+  await net.reach(Math.max(...paid.map(({ height }) => height)));
+  for (const client of [net.client, new Client(net.network)]) {
+    const again = await Promise.all(nonces.map((it) => pay(di, it, client)));
+    assert.deepEqual(
+      again.map(({ id }) => id),
+      paid.map(({ id }) => id),
+    );
+  }
+});

@@ -57,6 +57,7 @@ public final class Client implements AutoCloseable {
   private final Dispatch dispatch;
   private final Histories histories;
   private final OldReceipts old = new OldReceipts(this);
+  private final Twins twins = new Twins(this);
 
   private Client(NetworkFile network, Options options, Clock clock) {
     this.network = network;
@@ -143,10 +144,21 @@ public final class Client implements AutoCloseable {
    * @param preference the validators to try first, such as the nearest; the others follow
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
+    List<Integer> order = dispatch.withFollowers(checked(preference));
+    if (!deployment.isRepeatable() || !deployment.intent().concernsOwners()) {
+      return deliver(deployment, order);
+    }
+    return twins
+        .fateOf(deployment)
+        .thenCompose(
+            fate ->
+                fate.map(it -> CompletableFuture.completedFuture(new Result(it, 0, 0, 0, 0)))
+                    .orElseGet(() -> deliver(deployment, order)));
+  }
+
+  private CompletableFuture<Result> deliver(Deployment deployment, List<Integer> order) {
     CompletableFuture<Result> result = new CompletableFuture<>();
-    Delivery delivery =
-        new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);
-    dispatch.open(delivery);
+    dispatch.open(new Delivery(dispatch, deployment, order, result));
     return apart(result);
   }
 

@@ -231,7 +231,8 @@ public final class Draft {
 
   /**
    * Left out, it is random. With the same nonce and {@link #window}, a draft that is built again
-   * has the same id, and so runs at most once.
+   * has the same id, and so runs at most once. If an account's keys have changed, it has another
+   * id, and {@link Client#submit} ends with the first one's receipt.
    */
   public Draft nonce(long value) {
     nonce = OptionalLong.of(value);
@@ -344,7 +345,7 @@ public final class Draft {
       deployment = deployment.fundedBy(key);
     }
     var _ = Deployment.read(deployment.toBytes()).orThrow();
-    return deployment;
+    return nonce.isPresent() ? deployment.repeatable() : deployment;
   }
 
   private void requireChoiceOfGuardians(Signatory account, Owners next) {

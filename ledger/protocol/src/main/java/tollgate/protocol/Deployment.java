@@ -33,6 +33,8 @@ public final class Deployment {
 
   private enum Origin {
     OWN,
+    /** Own, with a nonce of its sender's choice, so it may have been built before. */
+    REPEATABLE,
     /** Read from bytes, which anyone may have written. */
     RECEIVED,
     /** Received, and its program has been checked since, or the checks were waived. */
@@ -196,7 +198,7 @@ public final class Deployment {
     if (Sponsorship.isSponsor(intent, key.publicKey())) {
       return sponsoredBy(key);
     }
-    if (origin != Origin.OWN) {
+    if (!isOwn()) {
       requireOnlyFuel(Sponsorship.excessInAnyRole(this, key.publicKey()));
     }
     return fundedBy(key);
@@ -251,7 +253,7 @@ public final class Deployment {
         origin != Origin.RECEIVED,
         "this deployment was written elsewhere, and its program may be unsafe. Sign what Draft.checked(deployment) returns, or waive the checks with allowingFaults()");
     Optional<String> excess =
-        origin == Origin.OWN ? Optional.empty() : Consent.excess(this, key.publicKey(), meant);
+        isOwn() ? Optional.empty() : Consent.excess(this, key.publicKey(), meant);
     if (excess.isPresent()) {
       throw new MalformedException(
           excess.get() + ". To agree to that, pass fundedBy all for whom it signs");
@@ -264,6 +266,21 @@ public final class Deployment {
     return origin == Origin.RECEIVED
         ? new Deployment(intent, signatures, programBytes, id, Origin.VOUCHED_FOR)
         : this;
+  }
+
+  /**
+   * Marks one that may have been built before, and signed by other keys. Its bytes do not say so.
+   */
+  public Deployment repeatable() {
+    return isOwn() ? new Deployment(intent, signatures, programBytes, id, Origin.REPEATABLE) : this;
+  }
+
+  public boolean isRepeatable() {
+    return origin == Origin.REPEATABLE;
+  }
+
+  private boolean isOwn() {
+    return origin == Origin.OWN || isRepeatable();
   }
 
   private Deployment withSignatureOf(UserKey key) {

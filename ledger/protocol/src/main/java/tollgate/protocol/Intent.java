@@ -248,6 +248,11 @@ public record Intent(
     return Encoder.hashOf(out -> encode(out.u8(HASH_TAG)));
   }
 
+  /** The same for all intents that differ only in which keys sign for their signers. */
+  public Hash bareId() {
+    return with(new Clauses(ceiling(), List.of(), change(), List.of(), Role.OWNERS)).id();
+  }
+
   /** Collects an intent's lists in order. */
   public static final class Builder {
     private final Domain domain;

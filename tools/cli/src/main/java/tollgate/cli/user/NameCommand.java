@@ -92,14 +92,11 @@ final class NameCommand implements Action {
         .ifPresent(
             it -> {
               lines.add(row("open until", Instant.ofEpochMilli(it.nat())));
-              if (isLabelKept) {
-                lines.add(row("", "or less, if its code ends it. Its label then stays taken"));
-                return;
-              }
-              lines.add(
-                  row(
-                      "",
-                      "or less, if its code ends it. Another can then take its name, so call it as"));
+              String after =
+                  isLabelKept
+                      ? "Its label then stays taken. To pin it,"
+                      : "Another can then take its name, so";
+              lines.add(row("", "or less, if its code ends it. " + after + " call it as"));
               lines.add(
                   row("", TextForm.ADDRESS.format(name.publisher()) + "@" + found.deployment()));
             });

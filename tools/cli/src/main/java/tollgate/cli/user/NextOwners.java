@@ -42,6 +42,11 @@ final class NextOwners {
     return threshold == null ? present.threshold() : threshold;
   }
 
+  /** Keys have been lost by then, so guardians who name one owner mean that one alone. */
+  int thresholdAfterRecovery(Owners present) {
+    return threshold == null && owners.size() == 1 ? 1 : thresholdAfter(present);
+  }
+
   List<PublicKey> keys() throws IOException {
     return References.publicKeys(owners);
   }

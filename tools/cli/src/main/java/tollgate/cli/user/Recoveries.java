@@ -99,7 +99,7 @@ final class Recoveries {
         Ownership ownership = new Ownership(target);
         Signatory next =
             ownership.succeeding(
-                present.recoveredBy(owners.thresholdAfter(present), owners.keys()),
+                present.recoveredBy(owners.thresholdAfterRecovery(present), owners.keys()),
                 owners.atHand());
         Signatory proposers =
             Signatory.of(Signatory.asSeenByGuardians(present), References.signatories(guardians))

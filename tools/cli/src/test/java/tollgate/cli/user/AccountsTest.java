@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +24,8 @@ import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
 import tollgate.client.Fate;
+import tollgate.client.Payment;
+import tollgate.client.Result;
 import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -31,10 +35,13 @@ import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.Recovery;
 import tollgate.protocol.Role;
+import tollgate.protocol.Window;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -507,6 +514,40 @@ class AccountsTest {
                   .out())
           .contains(publicKey(99), "That ceiling is signed");
     }
+  }
+
+  @Test
+  void aPaymentThatIsBuiltAgainAfterARenewalPaysOnce() throws IOException {
+    String allow = "account allow dev:68 --from dev:67 --daily 9000 --payee any";
+    Window window = Window.starting(System.currentTimeMillis(), 500_000);
+    List<List<Hash>> lives = new ArrayList<>();
+    for (int life = 0; life < 2; life++) {
+      settled(allow);
+      try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+        Signatory bot = Signatory.limited(ownersOf(67, client), DevelopmentPurses.key(68));
+        List<CompletableFuture<Result>> sent =
+            IntStream.range(0, 20)
+                .mapToObj(nonce -> client.submit(invoice(client, bot, window, nonce)))
+                .toList();
+        List<Receipt> receipts =
+            sent.stream().map(it -> ((Fate.Final) it.join().fate()).receipt()).toList();
+        assertThat(receipts).allMatch(it -> it.status() == Receipt.Status.EXECUTED);
+        lives.add(receipts.stream().map(Receipt::id).toList());
+      }
+    }
+    assertThat(lives.getLast()).doesNotHaveDuplicates().isEqualTo(lives.getFirst());
+  }
+
+  private static Owners ownersOf(int user, Client client) {
+    return client.owners(TextForm.ADDRESS.parse(address(user)), 0).join().owners().orElseThrow();
+  }
+
+  private static Deployment invoice(Client client, Signatory payer, Window window, long nonce) {
+    return Payment.draft(client.network().domain(), address(1), 6, Movements.TOKEN, "INV-" + nonce)
+        .signedBy(payer)
+        .window(window)
+        .nonce(nonce)
+        .build();
   }
 
   private static String publicKey(int user) {

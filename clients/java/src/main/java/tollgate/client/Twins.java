@@ -1,0 +1,193 @@
+package tollgate.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
+import tollgate.schema.Particulars;
+import tollgate.schema.Problem;
+
+/**
+ * Finds a deployment that has run already under another id, since other keys signed for its
+ * account. It reads the payer's history back to the start of the window, each receipt once.
+ */
+final class Twins {
+  private static final int PAYERS_MAX = 256;
+  private static final int FIRST_PAGE = 8;
+
+  /** Validators keep at least so much of every history. */
+  private static final long KEPT_MS = TimeUnit.HOURS.toMillis(1);
+
+  private final Client client;
+  private final Recent<Hash, Book> books = new Recent<>(PAYERS_MAX);
+
+  Twins(Client client) {
+    this.client = client;
+  }
+
+  /** Empty if it has no twin, and may be sent. The future never fails. */
+  CompletableFuture<Optional<Fate>> fateOf(Deployment deployment) {
+    Book book = bookOf(deployment);
+    return book.current()
+        .thenCompose(_ -> fateAmong(book.twinsOf(deployment)))
+        .exceptionally(thrown -> Optional.of(new Fate.Unknown(ApiException.problemOf(thrown))));
+  }
+
+  /** A book is begun afresh as windows move on, so that it does not grow for ever. */
+  private synchronized Book bookOf(Deployment deployment) {
+    long fromMs = deployment.window().fromMs();
+    Book book = books.getOrAdd(deployment.payer(), () -> new Book(deployment.payer(), fromMs));
+    if (fromMs < book.fromMs || fromMs > book.fromMs + Window.BRIEF_MS_MAX) {
+      book = new Book(deployment.payer(), fromMs);
+      books.put(deployment.payer(), book);
+    }
+    return book;
+  }
+
+  /** One that was queued may yet be refused, and has then done nothing. */
+  private CompletableFuture<Optional<Fate>> fateAmong(List<Hash> ids) {
+    if (ids.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    return client
+        .receipt(ids.getFirst(), 0)
+        .thenCompose(
+            proof -> {
+              Receipt.Status status = proof.receipt().status();
+              if (!status.isFinal()) {
+                throw failure(ErrorCode.UNKNOWN, "it is under way as " + ids.getFirst());
+              }
+              return status == Receipt.Status.REFUSED
+                  ? fateAmong(ids.subList(1, ids.size()))
+                  : completedFuture(Optional.of(new Fate.Final(proof)));
+            });
+  }
+
+  private static ApiException failure(ErrorCode code, String why) {
+    return new ApiException(new Problem(code, "it was not sent, since " + why));
+  }
+
+  /** What one purse's history holds, from a time on. */
+  private final class Book {
+    final long fromMs;
+    private final Subject payer;
+    private final Map<Hash, Set<Hash>> byBareId = new HashMap<>();
+
+    /** Those of the receipts whose intents no validator keeps. */
+    private final Set<Hash> unreadPrograms = new HashSet<>();
+
+    private long readHeight;
+    private CompletableFuture<?> last = completedFuture(true);
+    private boolean hasLastBegun = true;
+
+    Book(Hash payer, long fromMs) {
+      this.payer = Subject.purse(payer);
+      this.fromMs = fromMs;
+    }
+
+    /** Ends after a search that begins no sooner than now. All who ask meanwhile share it. */
+    synchronized CompletableFuture<?> current() {
+      if (hasLastBegun) {
+        hasLastBegun = false;
+        last = last.handle((_, _) -> true).thenCompose(_ -> begin());
+      }
+      return last;
+    }
+
+    synchronized List<Hash> twinsOf(Deployment deployment) {
+      List<Hash> ids =
+          new ArrayList<>(byBareId.getOrDefault(deployment.intent().bareId(), Set.of()));
+      if (ids.isEmpty() && unreadPrograms.contains(deployment.programHash())) {
+        throw failure(ErrorCode.PRUNED, "no validator can tell whether other keys have signed it");
+      }
+      ids.remove(deployment.id());
+      return ids;
+    }
+
+    private synchronized CompletableFuture<?> begin() {
+      hasLastBegun = true;
+      long untilNanos =
+          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(client.options().patienceMs());
+      return read("", FIRST_PAGE, readHeight, untilNanos).thenAccept(this::reach);
+    }
+
+    private synchronized void reach(long height) {
+      readHeight = Math.max(readHeight, height);
+    }
+
+    /** Gives the height of the newest receipt above {@code floor}. */
+    private CompletableFuture<Long> read(String cursor, int limit, long floor, long untilNanos) {
+      if (System.nanoTime() - untilNanos > 0) {
+        throw failure(ErrorCode.UNKNOWN, "its payer's history could not be searched in time");
+      }
+      return client
+          .history(payer, cursor, limit)
+          .thenCompose(
+              page -> {
+                List<Receipt> news =
+                    page.items().stream()
+                        .map(it -> it.receipt().receipt())
+                        .takeWhile(it -> it.height() > floor && it.timeMs() >= fromMs)
+                        .toList();
+                long top = news.isEmpty() ? floor : news.getFirst().height();
+                return enter(news)
+                    .thenCompose(
+                        _ ->
+                            news.size() < page.items().size() || isLast(page)
+                                ? completedFuture(top)
+                                : read(page.cursor(), History.ITEMS_MAX, floor, untilNanos))
+                    .thenApply(it -> Math.max(top, it));
+              });
+    }
+
+    private boolean isLast(History page) {
+      if (!page.more()
+          && page.retainedFromHeight() > 1
+          && System.currentTimeMillis() - fromMs > KEPT_MS) {
+        throw failure(
+            ErrorCode.PRUNED, "its payer's history is not kept back to its window's start");
+      }
+      return !page.more();
+    }
+
+    private CompletableFuture<?> enter(List<Receipt> news) {
+      List<Receipt> accepted =
+          news.stream()
+              .filter(
+                  it ->
+                      it.status() != Receipt.Status.REFUSED
+                          && it.status() != Receipt.Status.FOLLOW_UP)
+              .toList();
+      return accepted.isEmpty()
+          ? completedFuture(true)
+          : client.particulars(accepted).thenAccept(found -> enter(accepted, found));
+    }
+
+    private synchronized void enter(List<Receipt> accepted, Map<Hash, Particulars> found) {
+      for (Receipt receipt : accepted) {
+        Particulars signed = found.get(receipt.id());
+        if (signed == null) {
+          unreadPrograms.add(receipt.program());
+        } else {
+          byBareId
+              .computeIfAbsent(signed.intent().bareId(), _ -> new HashSet<>())
+              .add(receipt.id());
+        }
+      }
+    }
+  }
+}

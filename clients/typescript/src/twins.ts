@@ -1,0 +1,126 @@
+// A deployment may have run already under another id, since other keys signed for its account.
+import type { Client, Fate } from "./client.js";
+import type { Hash } from "./codec.js";
+import { bareIdOf, type Deployment } from "./deployment.js";
+import { ApiError } from "./problem.js";
+import { isFinal, type Receipt } from "./receipt.js";
+
+const PAYERS_MAX = 256;
+const [FIRST_PAGE, LATER_PAGE] = [8, 200];
+/** Validators keep at least so much of every history. */
+const KEPT_MS = 60 * 60_000;
+/** A book is begun afresh as windows move on, so that it does not grow for ever. */
+const BOOK_MS = 10 * 60_000;
+
+type Reader = Pick<Client, "history" | "particulars" | "receipt">;
+
+/** Finds such a twin in the payer's history, back to the start of the window. It reads each receipt once. */
+export class Twins {
+  readonly #books = new Map<Hash, Book>();
+
+  constructor(
+    private readonly client: Reader,
+    private readonly patienceMs: number,
+  ) {}
+
+  /** Absent if it has no twin, and may be sent. */
+  async fateOf(deployment: Deployment): Promise<Fate | undefined> {
+    try {
+      const book = this.#bookOf(deployment);
+      await book.current();
+      for (const id of book.twinsOf(deployment)) {
+        const receipt = await this.client.receipt(id);
+        if (!isFinal(receipt)) throw failure("unknown", `it is under way as ${id}`);
+        // One that was queued may yet be refused, and has then done nothing.
+        if (receipt.status !== "refused") return { kind: "final", receipt };
+      }
+      return undefined;
+    } catch (thrown) {
+      return { kind: "unknown", problem: ApiError.of(thrown, "a validator") };
+    }
+  }
+
+  #bookOf({ intent: { purses, fromMs } }: Deployment): Book {
+    const payer = purses[0]?.address ?? "";
+    let book = this.#books.get(payer);
+    if (!book || fromMs < book.fromMs || fromMs > book.fromMs + BOOK_MS)
+      book = new Book(this.client, this.patienceMs, payer, fromMs);
+    this.#books.delete(payer);
+    const [oldest] = this.#books.set(payer, book).keys();
+    if (this.#books.size > PAYERS_MAX && oldest) this.#books.delete(oldest);
+    return book;
+  }
+}
+
+/** What one purse's history holds, from a time on. */
+class Book {
+  readonly #byBareId = new Map<Hash, Set<Hash>>();
+  /** Those of the receipts whose intents no validator keeps. */
+  readonly #unreadPrograms = new Set<Hash>();
+  #readHeight = 0;
+  #last = Promise.resolve();
+  #hasLastBegun = true;
+
+  constructor(
+    private readonly client: Reader,
+    private readonly patienceMs: number,
+    private readonly payer: Hash,
+    readonly fromMs: number,
+  ) {}
+
+  /** Ends after a search that begins no sooner than now. All who ask meanwhile share it. */
+  current(): Promise<void> {
+    if (this.#hasLastBegun)
+      this.#last = this.#last.catch(() => undefined).then(() => this.#search());
+    this.#hasLastBegun = false;
+    return this.#last;
+  }
+
+  twinsOf({ id, intent }: Deployment): Hash[] {
+    const ids = [...(this.#byBareId.get(bareIdOf(intent)) ?? [])];
+    if (ids.length === 0 && this.#unreadPrograms.has(intent.program))
+      throw failure("pruned", "no validator can tell whether other keys have signed it");
+    return ids.filter((it) => it !== id);
+  }
+
+  async #search(): Promise<void> {
+    this.#hasLastBegun = true;
+    const untilMs = performance.now() + this.patienceMs;
+    let [cursor, limit, top] = ["", FIRST_PAGE, this.#readHeight];
+    for (;;) {
+      const page = await this.client.history(this.payer, { cursor, limit });
+      const news = page.items
+        .map(({ receipt }) => receipt)
+        .filter(({ height, timeMs }) => height > this.#readHeight && timeMs >= this.fromMs);
+      await this.#enter(news);
+      top = Math.max(top, news[0]?.height ?? 0);
+      if (news.length < page.items.length) break;
+      if (!page.more && page.retainedFromHeight > 1 && Date.now() - this.fromMs > KEPT_MS)
+        throw failure("pruned", "its payer's history is not kept back to its window's start");
+      if (!page.more) break;
+      if (performance.now() > untilMs)
+        throw failure("unknown", "its payer's history could not be searched in time");
+      [cursor, limit] = [page.cursor, LATER_PAGE];
+    }
+    this.#readHeight = top;
+  }
+
+  async #enter(news: readonly Receipt[]): Promise<void> {
+    const accepted = news.filter(({ status }) => status !== "refused" && status !== "follow-up");
+    if (accepted.length === 0) return;
+    const found = await this.client.particulars(accepted);
+    for (const { id, program } of accepted) {
+      const intent = found.get(id)?.intent;
+      if (intent === undefined) {
+        this.#unreadPrograms.add(program);
+      } else {
+        const bareId = bareIdOf(intent);
+        this.#byBareId.set(bareId, (this.#byBareId.get(bareId) ?? new Set<Hash>()).add(id));
+      }
+    }
+  }
+}
+
+function failure(code: "unknown" | "pruned", why: string): ApiError {
+  return new ApiError(code, `it was not sent, since ${why}`);
+}
