@@ -18,6 +18,7 @@ tests:
   - name: one of many is out
     interval: 1m
     input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x20 }
       - { series: 'tollgate_ready{instance="a"}', values: 1x20 }
       - { series: 'tollgate_leading{instance="a"}', values: 1x20 }
       - { series: 'tollgate_validators_out_max{instance="a"}', values: 99x20 }
@@ -31,6 +32,7 @@ tests:
   - name: one of four is out
     interval: 1m
     input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x20 }
       - { series: 'tollgate_ready{instance="a"}', values: 1x20 }
       - { series: 'tollgate_leading{instance="a"}', values: 1x20 }
       - { series: 'tollgate_validators_out_max{instance="a"}', values: 1x20 }
@@ -47,6 +49,7 @@ tests:
   - name: the old leader is scraped after its term, and the new one before its own
     interval: 1m
     input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x20 }
       - { series: 'tollgate_ready{instance="a"}', values: 1x6 }
       - { series: 'tollgate_leading{instance="a"}', values: 1 0 0 0 1 0 0 }
       - { series: 'tollgate_validators_out_max{instance="a"}', values: 1x6 }
@@ -85,6 +88,7 @@ tests:
   - name: all vote, but one cannot keep up
     interval: 1m
     input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x20 }
       - { series: 'tollgate_ready{instance="a"}', values: 1x20 }
       - { series: 'tollgate_ready{instance="b"}', values: 1x20 }
       - { series: 'tollgate_ready{instance="c"}', values: 1x20 }
@@ -101,6 +105,44 @@ tests:
         eval_time: 20m
         exp_samples:
           - { labels: '{alertname="TollgateNoSpareAtThisLoad"}', value: 1 }
+
+  - name: two stop, and then the last two
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0+60x4 stale }
+      - { series: 'up{job="tollgate",instance="a"}', values: 1x4 0x15 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TollgateStalled"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TollgateStalled"}', value: 1 }
+
+  - name: all stop at once
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x4 stale }
+      - { series: 'up{job="tollgate",instance="a"}', values: 1x4 0x15 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="TollgateStalled"}', value: 1 }
+
+  - name: a node that has seen a fork is stopped
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_age_seconds{instance="b"}', values: 0x20 }
+      - { series: 'tollgate_forked{instance="a"}', values: 0 1 stale }
+      - { series: 'tollgate_false_short_receipt{instance="a"}', values: 0 0 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TollgateFork"}', value: 1 }
 
   - name: everything else goes wrong
     interval: 1m

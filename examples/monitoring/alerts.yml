@@ -7,8 +7,9 @@ groups:
       - record: tollgate:validators_out
         expr: min(tollgate_validators_out and tollgate_leading == 1 and tollgate_ready == 1)
 
+      # A node that is down has no series at all.
       - alert: TollgateStalled
-        expr: min(tollgate_age_seconds) > 10
+        expr: min(tollgate_age_seconds) > 10 or absent(tollgate_age_seconds)
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -28,7 +29,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: One more validator out stalls the network, or slows it to a slow one's speed. Give the slow ones more cores.
+          summary: One more validator out stalls the network, or slows it to a slow one's speed. Give the slow ones more cores, or quicker disks.
 
       - alert: TollgateValidatorsOut
         expr: min(tollgate_validators_out) > 0
@@ -37,8 +38,9 @@ groups:
         annotations:
           summary: Some validators do not vote. The command tollgate status names them.
 
+      # It goes on firing for a day, though the node that saw it is stopped.
       - alert: TollgateFork
-        expr: tollgate_forked + tollgate_false_short_receipt > 0
+        expr: last_over_time(tollgate_forked[1d]) + last_over_time(tollgate_false_short_receipt[1d]) > 0
         labels: { severity: critical }
         annotations:
           summary: This node has seen conflicting certificates. Keep its data, and stop acting on receipts.
