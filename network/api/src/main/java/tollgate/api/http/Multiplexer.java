@@ -75,12 +75,19 @@ final class Multiplexer extends ChannelDuplexHandler {
             accept.accept(stream);
           }
         };
-    // Each user who leaves is a reset, and Netty would end all the others' streams after 200 of
-    // those. The budget bounds their rate instead.
+    // Netty counts these for a whole connection, and ends all its streams at a limit. But any one
+    // of a proxy's users can cause them, so the budget and the unsent bytes bound them instead.
+    // A head that the codec refuses opens no stream, so that stream's next frame would end all the
+    // others too. The translator checks heads instead.
     var frames =
         Http2FrameCodecBuilder.forServer()
             .initialSettings(settings)
+            .validateHeaders(false)
+            .validateRequiredPseudoHeaders(false)
             .decoderEnforceMaxRstFramesPerWindow(0, 0)
+            .encoderEnforceMaxRstFramesPerWindow(0, 0)
+            .decoderEnforceMaxConsecutiveEmptyDataFrames(0)
+            .encoderEnforceMaxQueuedControlFrames(0)
             .build();
     ChannelPipeline pipeline = encoder.pipeline();
     pipeline.replace(encoder.name(), "pace", new Multiplexer(encoder.channel(), arrivals));
@@ -132,7 +139,7 @@ final class Multiplexer extends ChannelDuplexHandler {
     private boolean isHeadOnly;
 
     Translator() {
-      super(/* isServer= */ true);
+      super(/* isServer= */ true, /* validateHeaders= */ true);
     }
 
     @Override

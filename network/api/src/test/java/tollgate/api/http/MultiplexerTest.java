@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.api.http.Bench.Socket;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.MediaType;
@@ -173,6 +175,69 @@ class MultiplexerTest {
     assertThat(proxy.socket.channel.config().isAutoRead()).isTrue();
     assertThat(proxy.heard(staying)).isEqualTo("\0");
     assertThat(crowd.connections(Phase.FOLLOWING)).isEqualTo(2);
+  }
+
+  /** What a proxy passes on for one user, again and again. */
+  enum Misuse {
+    BAD_HEADER,
+    BAD_HEADER_AND_A_BODY,
+    BAD_HEADER_AND_A_RESET,
+    BAD_HEADER_AND_A_WINDOW,
+    BAD_NAME_AND_A_RESET,
+    NO_PATH_AND_A_RESET,
+    LONG_BODY,
+    FALSE_LENGTH,
+    EMPTY_PARTS,
+    BAD_TRAILER
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noNumberOfBadRequestsEndsAnotherStream(Misuse misuse) {
+    int staying = proxy.ask("GET", "/stream");
+    for (int i = 0; i < 300; i++) {
+      int own = commit(misuse);
+      assertThat(proxy.heard(own)).doesNotContain("\"a\"");
+      bench.advanceMs(5);
+    }
+
+    assertThat(proxy.socket.channel.isOpen()).isTrue();
+    assertThat(proxy.heard(proxy.ask("GET", "/echo/b"))).isEqualTo("\"b\"" + ENDED);
+    assertThat(proxy.heard(staying)).isEqualTo("\0");
+    assertThat(crowd.all()).hasSize(2);
+  }
+
+  private int commit(Misuse misuse) {
+    String get = Proxy.head("GET", "/echo/a");
+    String post = Proxy.head("POST", "/good");
+    String bad = Proxy.field("x", "a\1b");
+    int ends = Http2Flags.END_STREAM;
+    int own =
+        switch (misuse) {
+          case BAD_HEADER, BAD_HEADER_AND_A_RESET, BAD_HEADER_AND_A_WINDOW ->
+              proxy.open(get + bad, ends);
+          case BAD_NAME_AND_A_RESET -> proxy.open(get + Proxy.field("x y", "z"), ends);
+          case NO_PATH_AND_A_RESET -> proxy.open(Proxy.field(":method", "GET"), ends);
+          case BAD_HEADER_AND_A_BODY -> proxy.open(post + bad, 0);
+          case FALSE_LENGTH -> proxy.open(post + Proxy.field("content-length", "1"), 0);
+          case LONG_BODY, EMPTY_PARTS, BAD_TRAILER -> proxy.open(post, 0);
+        };
+    switch (misuse) {
+      case BAD_HEADER -> {}
+      case BAD_HEADER_AND_A_RESET, BAD_NAME_AND_A_RESET, NO_PATH_AND_A_RESET -> proxy.cancel(own);
+      case BAD_HEADER_AND_A_WINDOW -> proxy.send(Http2FrameTypes.WINDOW_UPDATE, 0, own, word(99));
+      case BAD_HEADER_AND_A_BODY, FALSE_LENGTH ->
+          proxy.send(Http2FrameTypes.DATA, ends, own, "abc");
+      case LONG_BODY, EMPTY_PARTS -> {
+        for (int part = 0; part < 5; part++) {
+          proxy.send(Http2FrameTypes.DATA, 0, own, misuse == Misuse.LONG_BODY ? "abc" : "");
+        }
+        proxy.cancel(own);
+      }
+      case BAD_TRAILER ->
+          proxy.send(Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS | ends, own, bad);
+    }
+    return own;
   }
 
   private static String word(int value) {
