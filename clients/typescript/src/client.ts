@@ -79,6 +79,8 @@ import { Waits } from "./waits.js";
 const ROWS_USUAL = 50;
 const ROWS_MAX = 1000;
 const HOLDS_MAX = 3;
+/** A follower's address may lead to any of several. */
+const HOLDS_PER_BALANCER = 8;
 const HOLD_WAIT_MS = 10_000;
 /**
  * A short receipt's two pairings take longer than a cut. With more submissions open than this they
@@ -499,7 +501,9 @@ export class Client {
     const signal = AbortSignal.timeout(HOLD_WAIT_MS);
     const witnesses = this.#roster.peers.filter((peer) => this.#roster.isWitness(peer));
     const told = new Map(witnesses.map((peer) => [peer, ask(peer, signal)]));
-    void Promise.allSettled(told.values());
+    const copies = this.#roster.onlyFollowers ? HOLDS_PER_BALANCER - 1 : 0;
+    const others = Array.from({ length: copies }, () => witnesses.map((it) => ask(it, signal)));
+    void Promise.allSettled([...told.values(), ...others.flat()]);
     const heard: Read<Held> = (peer, again) => {
       const first = told.get(peer);
       told.delete(peer);

@@ -13,6 +13,8 @@ const PAUSE_MS_MAX = 500;
 const REQUEST_TIMEOUT_MS = 10_000;
 /** Before anyone is taken to be down in a search for an archive, it is asked again so often. */
 const SEARCH_RETRIES = 4;
+/** A follower's address may lead to any of several, of which only some hold a height. */
+const TRIES_PER_BALANCER = 32;
 /**
  * Of what would prove itself, "not yet" proves nothing, so a few may end the read. All but the
  * first are taken at random, so that no liars can end every try.
@@ -67,6 +69,7 @@ class Inquiry<T> {
   readonly #prunings = new Denials();
   /** That some lack a held height says nothing of the others, so all are asked. */
   readonly #releases = new Denials();
+  readonly #misses = new Map<Peer, number>();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
   /** One false answer may be a proxy's doing, so each of these has had a second chance. */
@@ -244,7 +247,10 @@ class Inquiry<T> {
     this.#unheard.set(peer, problem.needsArchive ? "pruned" : problem.code);
     const { identity } = peer;
     if (isGone(problem)) {
-      this.#releases.hear(identity, problem);
+      const misses = (this.#misses.get(peer) ?? 0) + 1;
+      this.#misses.set(peer, misses);
+      if (this.roster.onlyFollowers && misses < TRIES_PER_BALANCER) this.#itinerary.release(peer);
+      else this.#releases.hear(identity, problem);
       return;
     }
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";

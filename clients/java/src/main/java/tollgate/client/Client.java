@@ -51,6 +51,9 @@ public final class Client implements AutoCloseable {
 
   private static final int HOLDS_MAX = 3;
 
+  /** A follower's address may lead to any of several. */
+  private static final int HOLDS_PER_BALANCER = 8;
+
   private final NetworkFile network;
   private final Transport transport;
   private final ThreadPoolExecutor checker;
@@ -298,6 +301,9 @@ public final class Client implements AutoCloseable {
     // All are told, so that any can stand in for one that fails later.
     Map<ValidatorApi, CompletableFuture<Long>> told = new ConcurrentHashMap<>();
     dispatch.witnesses().forEach(it -> told.put(it.api(), it.api().hold(minHeight)));
+    for (int i = 1; i < HOLDS_PER_BALANCER && dispatch.options().onlyFollowers(); i++) {
+      dispatch.witnesses().forEach(it -> it.api().hold(minHeight));
+    }
     return readUntil(
             validator ->
                 Optional.ofNullable(told.remove(validator))

@@ -35,6 +35,9 @@ final class Inquiry<T> implements Dispatch.Job {
    */
   private static final int FEW_DENIALS = 3;
 
+  /** A follower's address may lead to any of several, of which only some hold a height. */
+  private static final int TRIES_PER_BALANCER = 32;
+
   private static final Problem UNCONFIRMED =
       new Problem(ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer");
   private static final Problem CROWDED_OUT =
@@ -72,6 +75,8 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** That some lack a held height says nothing of the others, so all are asked. */
   private final Denials releases = new Denials();
+
+  private final Map<Peer, Integer> misses = new HashMap<>();
 
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
@@ -256,7 +261,12 @@ final class Inquiry<T> implements Dispatch.Job {
     }
     unheard.put(peer, problem.needsArchive() ? ErrorCode.PRUNED : problem.code());
     if (problem.reason().equals(Problem.HEIGHT_GONE)) {
-      releases.hear(peer.identity(), problem);
+      if (dispatch.options().onlyFollowers()
+          && misses.merge(peer, 1, Integer::sum) < TRIES_PER_BALANCER) {
+        itinerary.release(peer);
+      } else {
+        releases.hear(peer.identity(), problem);
+      }
       return;
     }
     // To wait in vain at every validator in turn would take far too long.

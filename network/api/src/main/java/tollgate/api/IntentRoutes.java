@@ -80,7 +80,22 @@ final class IntentRoutes {
   private void findAt(
       Request request, Exchange exchange, List<Hash> ids, Consumer<Map<Hash, Finding>> then) {
     long minHeight = request.number("minHeight", 0, Long.MAX_VALUE);
-    watchers.onceReached(exchange, minHeight, () -> find(ids, exchange, then));
+    watchers.onceReached(
+        exchange,
+        minHeight,
+        () -> {
+          boolean isBehind = validator.status().height() < minHeight;
+          find(
+              ids,
+              exchange,
+              all -> {
+                if (isBehind && all.containsValue(Lack.UNKNOWN)) {
+                  Replies.withhold(exchange, LedgerReads.behind(minHeight));
+                } else {
+                  then.accept(all);
+                }
+              });
+        });
   }
 
   void find(List<Hash> ids, Exchange exchange, Consumer<Map<Hash, Finding>> then) {

@@ -173,7 +173,7 @@ final class LedgerReads {
     return validator.status().executedHeight() >= height;
   }
 
-  private static Unavailable behind(long height) {
+  static Unavailable behind(long height) {
     return new Unavailable(
         Unavailable.Reason.BEHIND,
         "this validator has not certified height " + height + " in time");

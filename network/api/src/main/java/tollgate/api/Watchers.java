@@ -48,7 +48,10 @@ final class Watchers {
     exchange.onFinish(() -> ofCuts.remove(watcher));
   }
 
-  /** Runs a task once a height is certified, or once it is plain that it will not be soon. */
+  /**
+   * Runs a task once a height is certified, or once it is plain that it will not be soon. So the
+   * task must deny nothing at that height without looking whether it was reached.
+   */
   void onceReached(Exchange exchange, long height, Runnable task) {
     long shortBy = height - validator.status().height();
     if (shortBy <= 0 || shortBy > CATCH_UP_HEIGHTS || validator.phase() != Phase.READY) {
