@@ -117,14 +117,21 @@ final class Inquiries {
   }
 
   /** A run that was last heard of under a gap has most likely ended inside it. */
+  static List<CertifiedReceipt> receiptsOf(Hash id, Lookups lookups) {
+    return lookups.receiptsOf(id).stream()
+        .filter(
+            found ->
+                found.receipt().status() != Receipt.Status.RUNNING
+                    || lookups.span().holds(found.receipt().height()))
+        .toList();
+  }
+
+  static boolean isRunning(List<CertifiedReceipt> receipts) {
+    return receipts.stream().anyMatch(it -> it.receipt().status() == Receipt.Status.RUNNING);
+  }
+
   private static Trail trailOf(Hash id, boolean isPending, Lookups lookups) {
-    List<CertifiedReceipt> receipts =
-        lookups.receiptsOf(id).stream()
-            .filter(
-                found ->
-                    found.receipt().status() != Receipt.Status.RUNNING
-                        || lookups.span().holds(found.receipt().height()))
-            .toList();
+    List<CertifiedReceipt> receipts = receiptsOf(id, lookups);
     FollowUps followUps = Lookups.isFull(receipts) ? FollowUps.SOME : FollowUps.ALL;
     if (!receipts.isEmpty() && !lookups.span().holds(receipts.getFirst().receipt().height())) {
       followUps = FollowUps.AWAITED;
@@ -134,9 +141,7 @@ final class Inquiries {
 
   private static Answer<Trail> judge(Trail trail, Doubts doubts) {
     if (!trail.hasFinal()) {
-      boolean isRunning =
-          trail.receipts().stream().anyMatch(it -> it.receipt().status() == Receipt.Status.RUNNING);
-      return given(trail, isRunning ? doubts.whyNotCurrent() : doubts.any());
+      return given(trail, isRunning(trail.receipts()) ? doubts.whyNotCurrent() : doubts.any());
     }
     boolean isSure =
         trail.followUps() == FollowUps.AWAITED

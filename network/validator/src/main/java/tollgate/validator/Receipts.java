@@ -36,6 +36,7 @@ import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
 import tollgate.validator.history.Order;
 import tollgate.validator.history.Page;
+import tollgate.validator.history.Span;
 import tollgate.validator.history.Subject;
 
 /** Certified receipts and checkpoints. {@link Inquiries} says when they are withheld. */
@@ -74,9 +75,15 @@ public final class Receipts {
   private final SequencedSet<Held> held = new LinkedHashSet<>();
   private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
   private final Set<Hash> sought = ConcurrentHashMap.newKeySet();
+
+  /** Those of the sought whose receipts may lie in heights that history has yet to get. */
+  private final SequencedSet<Hash> inDoubt = new LinkedHashSet<>();
+
   private final RecentRows recent = new RecentRows(RECENT_IDS_MIN, 2);
   private final Map<Long, CertifiedCut> fresh = new HashMap<>();
   private int searches;
+  private List<Long> searchedLows = List.of();
+  private long searchAgainMicros = Long.MIN_VALUE;
 
   Receipts(
       Loop loop,
@@ -131,6 +138,7 @@ public final class Receipts {
       waiters.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
       if (!isAwaited(id)) {
         unsearched.remove(id);
+        inDoubt.remove(id);
         sought.remove(id);
       }
     };
@@ -208,7 +216,33 @@ public final class Receipts {
         .distinct()
         .sorted()
         .toList()
-        .forEach(id -> onWithdrawn(id, Door.REBUILDING));
+        .forEach(
+            id -> {
+              onWithdrawn(id, Door.REBUILDING);
+              doubt(id);
+            });
+  }
+
+  private void doubt(Hash id) {
+    if (isAwaited(id)) {
+      inDoubt.add(id);
+      sought.add(id);
+    }
+  }
+
+  /** Heights that come from peers are shown to no one, so history is asked again as they come. */
+  private void searchAgainIfFilled() {
+    if (inDoubt.isEmpty() || loop.nowMicros() < searchAgainMicros) {
+      return;
+    }
+    List<Long> lows = history.coverage().spans().stream().map(Span::low).toList();
+    if (inquiries.isReady() || !lows.equals(searchedLows)) {
+      searchedLows = lows;
+      searchAgainMicros = loop.nowMicros() + SEARCH_AGAIN_MICROS;
+      List<Hash> ids = List.copyOf(inDoubt);
+      inDoubt.clear();
+      ids.forEach(this::searchHistoryFor);
+    }
   }
 
   void onCertified(CertifiedCut cut) {
@@ -223,6 +257,7 @@ public final class Receipts {
       onCertified(ids.get(i), cut, i);
     }
     stopHoldingFor(height);
+    searchAgainIfFilled();
   }
 
   private void onCertified(Hash id, CertifiedCut cut, int index) {
@@ -264,14 +299,19 @@ public final class Receipts {
     while (searches < SEARCHES_MAX && !unsearched.isEmpty()) {
       Hash id = unsearched.removeFirst();
       searches++;
-      history.ask(lookups -> lookups.receiptsOf(id), found -> onSearched(id, found));
+      boolean isWhole = inquiries.isReady();
+      history.ask(lookups -> Inquiries.receiptsOf(id, lookups), it -> onSearched(id, isWhole, it));
     }
   }
 
-  private void onSearched(Hash id, Answer<List<CertifiedReceipt>> found) {
+  private void onSearched(Hash id, boolean isWhole, Answer<List<CertifiedReceipt>> found) {
     if (found instanceof Answer.Given<List<CertifiedReceipt>>(var receipts)) {
       receipts.forEach(this::deliverIfFinal);
-      sought.remove(id);
+      if (isAwaited(id) && !Inquiries.isRunning(receipts) && !(isWhole && inquiries.isReady())) {
+        doubt(id);
+      } else {
+        sought.remove(id);
+      }
       searches--;
       searchOn();
     } else {
@@ -302,6 +342,10 @@ public final class Receipts {
       deliver(proof, shortWaiters);
       if (proof.form() == ReceiptForm.FULL) {
         deliver(proof, fullWaiters);
+      }
+      Hash id = proof.receipt().id();
+      if (!isAwaited(id) && inDoubt.remove(id)) {
+        sought.remove(id);
       }
     }
   }
