@@ -13,4 +13,6 @@
 
 **Cost.** SIGKILL can lose a line that was logged in the last moment.
 
-**Left.** The JVM's own warnings are still written by the thread that has them. They are rare, and `-Xlog:async` was not tried.
+**The JVM's own warnings** were still written by the thread that had them, until 0.9.0 added `-Xlog:async`. A JVM that logged its collections into a full pipe stopped without that, and went on with it.
+
+**Left.** A JVM that holds such a line waits for the pipe as it exits, and so needs SIGKILL.

@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class LogsTest {
@@ -33,6 +38,35 @@ final class LogsTest {
       assertThat(process.exitValue()).isEqualTo(EXIT_DONE);
     } finally {
       process.destroyForcibly();
+    }
+  }
+
+  /** Collections stand in for the JVM's warnings, which no program can cause at will. */
+  @Test
+  void norDoesItWaitForTheJvmsOwnLines() throws IOException {
+    String launcher = Files.readString(Path.of(System.getProperty("tollgate.root"), "tollgate"));
+    Matcher options = Pattern.compile("options\\+=\\((-Xlog:.*)\\)").matcher(launcher);
+    assertThat(options.find()).isTrue();
+    List<String> words = new ArrayList<>(List.of(options.group(1).split(" ", -1)));
+    words.addAll(List.of("-XX:+UseSerialGC", "-Xlog:gc*=debug:stderr", Collecting.class.getName()));
+    Process process = java(words);
+    try {
+      assertThat(CompletableFuture.supplyAsync(() -> process.inputReader().lines().findFirst()))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isEqualTo(Optional.of("done"));
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  static final class Collecting {
+    private Collecting() {}
+
+    public static void main(String[] args) {
+      for (int i = 0; i < 200; i++) {
+        System.gc();
+      }
+      System.out.println("done");
     }
   }
 
@@ -69,8 +103,13 @@ final class LogsTest {
   }
 
   private static Process logging(int lines) throws IOException {
+    return java(List.of(LogsTest.class.getName(), "" + lines));
+  }
+
+  private static Process java(List<String> words) throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classPath = System.getProperty("java.class.path");
-    return new ProcessBuilder(java, "-cp", classPath, LogsTest.class.getName(), "" + lines).start();
+    List<String> all = new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path")));
+    all.addAll(words);
+    return new ProcessBuilder(all).start();
   }
 }
