@@ -39,3 +39,6 @@ In the simulator, one validator with a state of 4.5 MiB, segments of 128 KiB and
 It won nothing at any of eight sizes, and was undone. Our guess that a finished base gives the room back was wrong: by reading, the log is freed only from its start, and untouched nodes are moved from there only once it is 2.5 times the state's weight (`Cleaner.lengthMax`).
 
 **Left to try.** A short disk could clean sooner. That must first write the state again, so it would only move the size below which this happens.
+
+**Where the room goes in the failing test.** After two minutes, 1.3 MB are cuts and 1.7 MB votes that lie in a first segment, which cannot go before it is full. The state's log has grown by 1.5 MB, and still grows by 12 KB a second at two payments a second, which is three times the pace that the ration allows.
+Smaller segments of cuts and votes might pass the test. But they would give a real disk only 12 MiB, and the state's log would still use the room up, so that was not done. The changes must go to other files than the pages, or be freed without a new base.
