@@ -20,6 +20,7 @@ final class Readiness {
   private static final Unavailable CUT_OFF =
       new Unavailable(Unavailable.Reason.STALE, "no quorum answers this validator; try another");
 
+  private final DiskWatch syncs;
   private final List<DiskWatch> diskWatches;
   private final Supplier<Epoch> epoch;
   private final Executor executor;
@@ -37,10 +38,8 @@ final class Readiness {
       Freshness freshness,
       Progress progress) {
     this.progress = progress;
-    this.diskWatches =
-        List.of(
-            new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
-            new DiskWatch(loop, Loop.Worker.BULK, BULK_PATIENCE_MICROS));
+    this.syncs = new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS);
+    this.diskWatches = List.of(syncs, new DiskWatch(loop, Loop.Worker.BULK, BULK_PATIENCE_MICROS));
     this.epoch = epoch;
     this.executor = executor;
     this.keeper = keeper;
@@ -97,7 +96,12 @@ final class Readiness {
   }
 
   boolean awaitsDisk() {
-    return diskWatches.stream().anyMatch(DiskWatch::isAwaited);
+    return syncs.isSlow() || diskWatches.stream().anyMatch(DiskWatch::isAwaited);
+  }
+
+  /** Whether the others would have to wait for it, if they needed its votes or its results. */
+  boolean isTooSlow() {
+    return syncs.isSlow() || progress.isTrailing() || progress.isOverdue(executor.executedHeight());
   }
 
   /** Takes the phase that operators are told. */

@@ -623,7 +623,7 @@ public final class Validator implements Network.Receiver {
     epoch.recovery.setMayHurry(freshness.phase() == Phase.READY && lane.isEasy());
     progress.tick(certifier.highestKnown(), executor.executedHeight());
     epoch.leaper.tick();
-    epoch.spares.tick(progress.isTrailing());
+    epoch.spares.tick(readiness.isTooSlow());
     epoch.recovery.tick();
     reads.tick();
     epoch.succession.tick();

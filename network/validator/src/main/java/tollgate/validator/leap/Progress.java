@@ -73,7 +73,7 @@ public final class Progress {
   }
 
   /** Whether one who is at this height should leap. */
-  boolean isOverdue(long height) {
+  public boolean isOverdue(long height) {
     return height < heightKnownFor(OVERDUE_MICROS);
   }
 

@@ -10,8 +10,9 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Counts how many more members can fail before the rest must slow down. One that trails still
- * votes, so only its own word shows it. That word is for operators, and nothing else rests on it.
+ * Counts how many more members can fail before the rest must slow down. One with a slow core or
+ * disk still votes, so only its own word shows it. That word is for operators, and nothing else
+ * rests on it.
  */
 public final class Spares {
   private static final long REPEAT_MICROS = 5_000_000;
@@ -28,11 +29,11 @@ public final class Spares {
     this.peers = peers;
   }
 
-  public void tick(boolean isTrailing) {
+  public void tick(boolean isTooSlow) {
     long now = loop.nowMicros();
     trailedMicros.values().removeIf(at -> now - at > MEMORY_MICROS);
     Long saidMicros = trailedMicros.get(peers.self());
-    if (isTrailing
+    if (isTooSlow
         && peers.isMember()
         && (saidMicros == null || now - saidMicros >= REPEAT_MICROS)) {
       onTrailing(peers.self());

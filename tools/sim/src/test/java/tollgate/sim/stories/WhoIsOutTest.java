@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.host.Loop;
+import tollgate.sim.world.Member;
 import tollgate.sim.world.Speed;
+import tollgate.validator.Phase;
 
 /** What the metric of validators that are out is made from. */
 class WhoIsOutTest {
@@ -45,6 +50,61 @@ class WhoIsOutTest {
     rig.kill(3);
     rig.world.runFor(7 * SECOND);
     assertThat(rig.at(0).status().spares()).contains(0L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "disk, 100, 1",
+    "disk, 500, 0",
+    "disk, 900, 0",
+    "disk, 2000, 0",
+    "disk, 4500, 0",
+    "core, 3000, 0",
+    "clock, -3000, 1",
+    "clock, -60000, 1",
+    "clock, 60000, 1"
+  })
+  void ifThereIsASpareThenOneMoreCanStop(String part, long amountMs, long spares) {
+    Member slow = rig.member(3);
+    rig.payFor(2);
+    switch (part) {
+      case "disk" -> slow.loop().setJobMicros(it -> it == Loop.Worker.SYNC ? amountMs * 1000 : 100);
+      case "core" -> {
+        slow.forgoLeaps();
+        slow.setSpeed(new Speed(amountMs * 1000, 0, 0));
+      }
+      default -> slow.setClockSkewMicros(amountMs * 1000);
+    }
+    rig.payFor(12);
+
+    for (int look = 0; look < 40; look++) {
+      rig.world.runFor(SECOND / 2);
+      assertThat(rig.members().limit(3))
+          .allMatch(it -> rig.at(it).status().spares().equals(Optional.of(spares)));
+      if (spares == 0) {
+        assertThat(rig.at(3).status().forOperators(rig.at(3).phase())).isNotEqualTo(Phase.READY);
+      }
+    }
+    if (spares > 0) {
+      rig.kill(2);
+      rig.world.runFor(3 * SECOND);
+      for (int payment = 0; payment < 10; payment++) {
+        long sentMicros = rig.world.nowMicros();
+        rig.deploy(0, rig.payment());
+        assertThat(rig.world.nowMicros() - sentMicros).isLessThan(2 * SECOND);
+      }
+    }
+  }
+
+  @Test
+  void oneSlowSyncCostsNoSpare() {
+    rig.payFor(2);
+    rig.member(3).loop().setJobMicros(_ -> SECOND);
+    rig.member(3).loop().work(Loop.Worker.SYNC, () -> {}, () -> {});
+    rig.member(3).loop().setJobMicros(_ -> 100);
+    rig.payFor(3);
+
+    assertThat(rig.at(0).status().spares()).contains(1L);
   }
 
   @Test
