@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Compilation;
 import tollgate.compiler.Diagnostic;
@@ -26,6 +27,7 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Signature;
 import tollgate.prover.check.Publisher;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.toll.Explanation;
@@ -79,9 +81,12 @@ final class ServiceProver implements ServiceImport.Resolver {
 
   private Attempt checked(Compilation.Compiled compiled) {
     Direct code = Objects.requireNonNull(compiled.program().direct());
-    List<Diagnostic> shortfalls = options.allowsFaults() ? List.of() : Shortfalls.in(code);
-    if (!shortfalls.isEmpty()) {
-      return unproved(shortfalls);
+    List<Diagnostic> faults =
+        options.allowsFaults()
+            ? List.of()
+            : Stream.concat(compiled.faults().stream(), Shortfalls.in(code).stream()).toList();
+    if (!faults.isEmpty()) {
+      return unproved(faults);
     }
     return switch (Checker.check(options.encode(compiled.program(), compiled.source()))) {
       case VerifiedProgram program ->
@@ -126,9 +131,18 @@ final class ServiceProver implements ServiceImport.Resolver {
         first.code(), first.message(), first.line(), first.column(), first.advice(), others);
   }
 
-  /** A file has the columns' names. The merge holds the service that is pinned to what it says. */
+  /**
+   * An author's file may give other costs than the ledger does, so a text that is compiled again
+   * gets those that its bytes assume. The merge holds the service that is pinned to them.
+   */
   @Override
   public ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
+    ServiceInterface found = find(wanted);
+    return assumed(wanted).map(found::pricedAs).orElse(found);
+  }
+
+  /** A file has the columns' names. */
+  private ServiceInterface find(ServiceImport wanted) throws ServiceImport.NotFoundException {
     String file = wanted.file() == null ? null : fromFirstFile(wanted.file());
     String text = file == null ? null : read(file);
     if (file == null || text == null) {
@@ -207,7 +221,7 @@ final class ServiceProver implements ServiceImport.Resolver {
             it ->
                 Optional.ofNullable(it.service())
                     .map(service -> ServiceInterface.of(service, it.source())))
-        .or(() -> assumed(wanted))
+        .or(() -> assumed(wanted).map(ServiceInterface::assumed))
         .orElseThrow(
             () ->
                 wanted.file() != null
@@ -219,7 +233,7 @@ final class ServiceProver implements ServiceImport.Resolver {
                         "Deploy it first, or name its source: `from \"file.rho\"`."));
   }
 
-  private Optional<ServiceInterface> assumed(ServiceImport wanted) {
+  private Optional<List<Signature>> assumed(ServiceImport wanted) {
     if (built == null || !reading.isEmpty()) {
       return Optional.empty();
     }
@@ -227,7 +241,7 @@ final class ServiceProver implements ServiceImport.Resolver {
         built.header().imports().stream().map(it -> it.name()).toList().indexOf(wanted.name());
     return Optional.ofNullable(built.direct())
         .filter(_ -> index >= 0)
-        .map(code -> ServiceInterface.assumed(code.imports().get(index)));
+        .map(code -> code.imports().get(index));
   }
 
   private Compilation compile(String file, String text) throws ServiceImport.NotFoundException {

@@ -42,6 +42,11 @@ public enum SourceCheck {
       return ABSENT;
     }
     Imports linked = ledger.orLookup(spec -> typeOf(spec, program.header()));
+    if (program.direct() != null) {
+      ServiceProver prover = proverOf(program, linked);
+      Attempt attempt = DeepStack.call(() -> prover.prove(program.source()));
+      return gives(attempt, built, isBound) ? MATCHES : DIFFERS;
+    }
     // Its author may have found its open names unused, or in use.
     boolean matches =
         Stream.of(linked, linked.withOpenNames(name -> typeOf(name, program.header())))
@@ -60,13 +65,13 @@ public enum SourceCheck {
     if (program.source().isEmpty()) {
       return ABSENT;
     }
-    Options options =
-        Options.DEFAULT
-            .allowingFaults()
-            .withImports(ledger.orLookup(spec -> typeOf(spec, program.header())));
-    return givesUpgrade(new ServiceProver(options, program, false), built, isBound)
-        ? MATCHES
-        : DIFFERS;
+    Imports linked = ledger.orLookup(spec -> typeOf(spec, program.header()));
+    return givesUpgrade(proverOf(program, linked), built, isBound) ? MATCHES : DIFFERS;
+  }
+
+  private static ServiceProver proverOf(Program built, Imports linked) {
+    return new ServiceProver(
+        Options.DEFAULT.allowingFaults().acceptingTolls().withImports(linked), built, false);
   }
 
   static boolean givesUpgrade(
@@ -99,8 +104,10 @@ public enum SourceCheck {
             .withSource(program.source());
   }
 
+  /** It stands in for the code before it. Only a source says which timers were set with try. */
   private static Program withCells(Program program, int count) {
-    return withMembers(program, count, Objects.requireNonNull(program.service()).methods().size());
+    return withMembers(program, count, Objects.requireNonNull(program.service()).methods().size())
+        .withSource(program.source());
   }
 
   private static Program withMembers(Program program, int cells, int methods) {

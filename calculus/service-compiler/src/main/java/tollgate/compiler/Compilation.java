@@ -10,9 +10,14 @@ public sealed interface Compilation {
    *
    * @param offers none of its methods, if it is a block
    * @param source the text to carry: the given one, with what it takes from its imports
+   * @param faults why it should not be deployed. They do not make a running service's source false
    */
   record Compiled(
-      Program program, List<ServiceImport> imports, ServiceInterface offers, String source)
+      Program program,
+      List<ServiceImport> imports,
+      ServiceInterface offers,
+      String source,
+      List<Diagnostic> faults)
       implements Compilation {}
 
   /** One or more errors, in the order of the text. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ final class Diagnostics {
   private static final int SHOWN_MAX = 100;
 
   private final Set<Diagnostic> all = new LinkedHashSet<>();
+  private final Set<Diagnostic> faults = new LinkedHashSet<>();
 
   /** Names whose declarations have errors, so that their uses need none. */
   private final Set<String> excused;
@@ -35,6 +37,15 @@ final class Diagnostics {
     if (rejected.diagnostic != null && !unparsedLines.contains(rejected.diagnostic.line())) {
       all.add(rejected.diagnostic);
     }
+  }
+
+  /** For code that compiles, and that may be running, but that no one should deploy. */
+  void reportFault(Rejected rejected) {
+    faults.add(Objects.requireNonNull(rejected.diagnostic));
+  }
+
+  List<Diagnostic> faults() {
+    return List.copyOf(faults);
   }
 
   <T> Optional<T> attempt(Supplier<T> work) {

@@ -5,11 +5,18 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node;
 
 /** What a routine does that not every routine may, each with the first place that does it. */
 final class Effects {
+  static final String GIVE_A_VALUE =
+      "Give whatever can fail an `else` with a value, such as `else 0`.";
+
+  private static final String STOP_EARLY =
+      "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value.";
+
   private static final String NARROW =
       "Take numbers as `Nat` or `Int`, or narrow a `Wide` first with `toInt(n) else ...`.";
 
@@ -45,10 +52,7 @@ final class Effects {
   }
 
   void mayAbort(Node node, String what) {
-    mayAbort(
-        node,
-        what,
-        "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value.");
+    mayAbort(node, what, STOP_EARLY);
   }
 
   void mayAbort(Node node, String what, String advice) {
@@ -114,6 +118,15 @@ final class Effects {
 
   /** The whole service must have been compiled. */
   void refuseAborts(Globals globals, String where, String more) {
+    refuseAborts(globals, where, advice -> advice + more);
+  }
+
+  /** The same for cells' first values, which may not return. */
+  void refuseAbortsOfValues(Globals globals, String where) {
+    refuseAborts(globals, where, advice -> advice.equals(STOP_EARLY) ? GIVE_A_VALUE : advice);
+  }
+
+  private void refuseAborts(Globals globals, String where, UnaryOperator<String> advice) {
     List<Site> sites = new ArrayList<>(aborts);
     Position wide = globals.keepsAnyWideAt;
     if (wide != null) {
@@ -126,7 +139,7 @@ final class Effects {
               "may-abort",
               site.at(),
               site.what() + " can abort, which would undo " + where + " for good",
-              site.advice() + more));
+              advice.apply(site.advice())));
     }
   }
 }

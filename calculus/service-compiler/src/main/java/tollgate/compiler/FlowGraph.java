@@ -1,8 +1,11 @@
 package tollgate.compiler;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -24,12 +27,14 @@ final class FlowGraph {
 
   private final Globals globals;
   private final Counted counted;
+  private final Set<Integer> callerSlots;
   private int lastTemporary = Step.FIRST_TEMPORARY;
   private boolean isInRequirement;
 
   FlowGraph(Globals globals, Term routine) {
     this.globals = globals;
     counted = new Counted(routine);
+    callerSlots = callerSlotsOf(routine);
     end = pass();
     start = flow(routine, Step.RESULT, end);
     steps.forEach(Step::findUsesInLastTurn);
@@ -116,9 +121,12 @@ final class FlowGraph {
                     places.getFirst() instanceof Term.Local(int slot) && !isInRequirement
                         ? step(new Step.Count(slot, to), next)
                         : next;
-                case MOVE, JOIN, REHOME -> move(places, to, true, next);
+                case MOVE -> move(places, to, true, next);
+                case JOIN, REHOME ->
+                    rehome(places, it.operands().getLast(), move(places, to, true, next));
+                case DEPOSIT -> deposit(places, it.operands().getLast(), next);
                 case SPLIT -> move(places, to, false, next);
-                case DEPOSIT, BURN -> move(places, Step.PAID, true, change(next));
+                case BURN -> move(places, Step.PAID, true, change(next));
                 case MINT -> take(Origin.MINT, to, next);
                 case COLLECT, END_AT, FREEZE, ESTATE, UPGRADE -> change(next);
                 default -> next;
@@ -126,6 +134,44 @@ final class FlowGraph {
           Cause cause = it.op() == Primitive.SPLIT ? Cause.SHORTFALL : Cause.ANYTHING;
           return fallible(it.at(), done, it.otherwise(), to, next, cause);
         });
+  }
+
+  private boolean isCaller(Term address) {
+    return Terms.is(address, Primitive.CALLER)
+        || (address instanceof Term.Local(int slot) && callerSlots.contains(slot));
+  }
+
+  private Step rehome(List<Term> places, Term home, Step next) {
+    Step first = next;
+    for (Term place : places) {
+      if (place instanceof Term.Local(int slot) && !isCaller(home)) {
+        first = step(new Step.Rehome(slot), first);
+      }
+    }
+    return first;
+  }
+
+  private Step deposit(List<Term> places, Term payee, Step next) {
+    return isCaller(payee) && places.getFirst() instanceof Term.Local(int slot)
+        ? step(new Step.GiveBack(slot, globals.payments.nameOf(places.getFirst())), next)
+        : move(places, Step.PAID, true, change(next));
+  }
+
+  /** The locals that never hold anything but {@code caller()}. */
+  private static Set<Integer> callerSlotsOf(Term routine) {
+    Map<Integer, Boolean> slots = new HashMap<>();
+    for (Term term : Subterms.of(routine)) {
+      if (term instanceof Term.Let it) {
+        boolean isCaller = Terms.is(it.value(), Primitive.CALLER);
+        slotsOf(it.binder()).forEach(slot -> slots.merge(slot, isCaller, Boolean::logicalAnd));
+      } else if (term instanceof Term.Each it) {
+        slotsOf(it.binder()).forEach(slot -> slots.put(slot, false));
+      } else if (term instanceof Term.Assign(_, Term.Local(int slot), _)) {
+        slots.put(slot, false);
+      }
+    }
+    slots.values().removeIf(isCaller -> !isCaller);
+    return slots.keySet();
   }
 
   private Step schedule(Term.Schedule it, List<Integer> arguments, int to, Step next) {

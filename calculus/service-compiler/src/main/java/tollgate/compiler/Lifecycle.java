@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.syntax.Position;
@@ -107,7 +108,21 @@ final class Lifecycle {
     }
     List<Term> terms = new ArrayList<>();
     assignments.forEach(it -> errors.passes(() -> terms.add(body.variables.assign(it).term())));
+    terms.forEach(this::refuseReturns);
     return terms;
+  }
+
+  /** All first values are one routine, so a {@code return} would leave cells blank. */
+  private void refuseReturns(Term firstValue) {
+    for (Term term : Subterms.of(firstValue)) {
+      if (term instanceof Term.Return exit) {
+        errors.reportFault(
+            Rejected.invalid(
+                Terms.positionOf(exit.at()),
+                "a `return` in a cell's first value would leave it and the later cells blank",
+                Effects.GIVE_A_VALUE));
+      }
+    }
   }
 
   private Term handler(Declaration.Service service, Declaration.Kind kind, Body body) {
@@ -156,7 +171,7 @@ final class Lifecycle {
   /** Once all else is compiled. */
   void check(Declaration.Service service) {
     globals.deadlines.check(service, ofEnd);
-    ofUpgrade.refuseAborts(globals, "the upgrade", "");
+    ofUpgrade.refuseAbortsOfValues(globals, "the upgrade");
     ofEnd.refuseAborts(globals, "`on end`", "");
   }
 

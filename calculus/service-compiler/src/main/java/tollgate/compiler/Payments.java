@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Moves.Origin;
 import tollgate.kernel.service.Term;
-import tollgate.syntax.Position;
 
 /**
  * Refuses code that skips a payment without saying so. It follows one token of each stack along
@@ -26,15 +25,20 @@ import tollgate.syntax.Position;
  *   <li>Where the two ways meet again, the payment was plainly optional. That does not hold for a
  *       caller's stack whose amount may have chosen the way of an {@code if}.
  * </ul>
+ *
+ * <p>Where the amount may have chosen the way, what is paid after the meeting makes up for nothing,
+ * unless all of the stack goes to another than the caller.
  */
 final class Payments {
   /**
    * A payment that a path has passed by.
    *
    * @param isOptional whether it is forgotten where the branch's two ways meet
+   * @param isHidden whether both ways go on to pay as much
    * @param returnAt the first {@code return} since, or 0
    */
-  private record Skip(Step.Branch branch, String name, boolean isOptional, int returnAt) {}
+  private record Skip(
+      Step.Branch branch, String name, boolean isOptional, boolean isHidden, int returnAt) {}
 
   /** What a path may know of how much the caller gave. An empty stack too can skip a price. */
   private enum Amount {
@@ -111,7 +115,11 @@ final class Payments {
         sources.add(new Visit(step, new Token(it.origin(), it.to())));
       }
     }
-    sources.removeIf(it -> it.step().use(it.token().place(), false).equals(Step.Use.NONE));
+    sources.removeIf(
+        it ->
+            it.step().use(it.token().place(), false).equals(Step.Use.NONE)
+                && !(it.token().isCallers()
+                    && it.step().paysBefore(graph.end, it.token().place(), false)));
     follow(graph, sources, false).forEach(this::judge);
   }
 
@@ -152,6 +160,9 @@ final class Payments {
     Skip skip = token.skip();
     return switch (step.action) {
       case Step.Change _ -> Stream.of(token.changed());
+      case Step.GiveBack it when it.from() != token.place() -> Stream.of(token.changed());
+      case Step.GiveBack _ ->
+          skip != null && skip.isHidden() ? Stream.of(token.in(Step.AWAY)) : Stream.empty();
       case Step.Move it when it.from() == token.place() ->
           Stream.concat(
               it.to().stream().filter(to -> to != Step.PAID && to != Step.REFUNDED).map(token::in),
@@ -170,7 +181,10 @@ final class Payments {
       case Step.Call it -> call(it, token);
       case Step.Branch it when skip == null -> Stream.of(branch(step, it, token, wasCounted));
       case Step.Return it when skip != null && skip.returnAt() == 0 ->
-          Stream.of(token.with(new Skip(skip.branch(), skip.name(), skip.isOptional(), it.at())));
+          Stream.of(
+              token.with(
+                  new Skip(
+                      skip.branch(), skip.name(), skip.isOptional(), skip.isHidden(), it.at())));
       default -> Stream.of(token);
     };
   }
@@ -195,10 +209,22 @@ final class Payments {
             !isByAmount
                 || branch.owesNothing().test(token.place())
                 || (token.amount() == Amount.NONE && there.share() == Step.Share.ALL);
-        return token.with(new Skip(branch, there.name(), isOptional, 0));
+        return token.with(new Skip(branch, there.name(), isOptional, false, 0));
       }
     }
-    return token;
+    return isByAmount && token.isCallers() && hidesSkip(own, branch, token)
+        ? token.with(new Skip(branch, other.use(token.place(), false).name(), false, true, 0))
+        : token;
+  }
+
+  /** Whether only the other way pays before the two meet. */
+  private static boolean hidesSkip(Step own, Step.Branch branch, Token token) {
+    Step meeting = branch.meeting();
+    return meeting != null
+        && !branch.exits()
+        && !branch.owesNothing().test(token.place())
+        && branch.other().paysBefore(meeting, token.place(), /* countsGivingBack= */ false)
+        && !own.paysBefore(meeting, token.place(), /* countsGivingBack= */ true);
   }
 
   /**
@@ -246,9 +272,12 @@ final class Payments {
     Skip skip = Objects.requireNonNull(token.skip());
     int at = skip.returnAt() == 0 ? skip.branch().at() : skip.returnAt();
     if (reported.add(at)) {
-      Position position =
-          new Position(tollgate.kernel.Position.line(at), tollgate.kernel.Position.column(at), 0);
-      globals.errors.report(token.origin().dropped(skip.name(), position));
+      Rejected why = token.origin().dropped(skip.name(), Terms.positionOf(at));
+      if (skip.isHidden()) {
+        globals.errors.reportFault(why);
+      } else {
+        globals.errors.report(why);
+      }
     }
   }
 }

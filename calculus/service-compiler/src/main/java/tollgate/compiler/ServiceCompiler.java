@@ -128,7 +128,8 @@ public final class ServiceCompiler {
           priced,
           globals.imports.values().stream().map(ImportedService::source).toList(),
           service == null ? declared() : ServiceInterface.of(service, declared()),
-          text);
+          text,
+          errors.faults());
     } catch (Rejected rejected) {
       errors.report(rejected);
       return new Compilation.Failed(errors.inOrder());

@@ -53,6 +53,20 @@ public final class ServiceInterface {
     return new ServiceInterface(methods.stream().map(MethodType::of).toList());
   }
 
+  /** The same, with the costs that a built program assumes of the methods that it calls. */
+  public ServiceInterface pricedAs(List<Signature> assumed) {
+    ServiceInterface priced = new ServiceInterface(List.copyOf(methods.values()));
+    for (Signature each : assumed) {
+      priced.methods.computeIfPresent(
+          each.name(),
+          (_, it) ->
+              new MethodType(it.signature().withCost(each.cost()), it.parameters(), it.result()));
+    }
+    priced.types.putAll(types);
+    priced.constants.putAll(constants);
+    return priced;
+  }
+
   /** How its names contradict those of the program that really runs, in words. */
   public Optional<String> contradiction(Program running) {
     Service service = running.service();

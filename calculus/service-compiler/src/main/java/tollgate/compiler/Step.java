@@ -1,10 +1,15 @@
 package tollgate.compiler;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A point of a {@link FlowGraph}. A place is a local's slot, or one of the negative numbers. */
@@ -32,6 +37,12 @@ final class Step {
 
   /** Moves a place's tokens, or a part of them, to any of some others. */
   record Move(int from, String name, List<Integer> to, boolean isWhole) implements Action {}
+
+  /** Pays all of a place to the caller. That is a change, unless it is the caller's own stack. */
+  record GiveBack(int from, String name) implements Action {}
+
+  /** Gives a place's tokens another home than the caller, who gets them if no one else does. */
+  record Rehome(int place) implements Action {}
 
   record Clear(List<Integer> places) implements Action {}
 
@@ -110,6 +121,47 @@ final class Step {
     return (isLastTurn ? usesInLastTurn : uses).getOrDefault(place, Use.NONE);
   }
 
+  /**
+   * Whether some path from here pays, or sets aside to be paid, tokens that are now in a place,
+   * before it comes to a later step.
+   */
+  boolean paysBefore(Step meeting, int place, boolean countsGivingBack) {
+    record Visit(Step step, int place) {}
+    Set<Visit> seen = new HashSet<>();
+    Deque<Visit> open = new ArrayDeque<>(List.of(new Visit(this, place)));
+    while (!open.isEmpty()) {
+      Visit visit = open.remove();
+      int at = visit.place();
+      if (visit.step().equals(meeting)) {
+        if (at != place && meeting.use(at, false).share() != Share.NONE) {
+          return true;
+        }
+      } else if (seen.add(visit)) {
+        for (int to : visit.step().placesAfter(at, countsGivingBack)) {
+          if (to == PAID) {
+            return true;
+          }
+          visit.step().next.forEach(it -> open.add(new Visit(it, to)));
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<Integer> placesAfter(int place, boolean countsGivingBack) {
+    return switch (action) {
+      case Clear it when it.places().contains(place) -> List.of();
+      case Call it when it.arguments().contains(place) -> List.of(PAID);
+      case Rehome it when it.place() == place -> List.of(PAID);
+      case GiveBack it when it.from() == place -> countsGivingBack ? List.of(PAID) : List.of();
+      case Move it when it.from() == place ->
+          Stream.concat(it.to().stream(), it.isWhole() ? Stream.empty() : Stream.of(place))
+              .filter(to -> to != REFUNDED)
+              .toList();
+      default -> List.of(place);
+    };
+  }
+
   /** The first round, in which nothing is known yet of any loop's next turn. */
   void findUsesInLastTurn() {
     findUses();
@@ -124,6 +176,8 @@ final class Step {
       it.places().forEach(found::remove);
     } else if (action instanceof Call it) {
       it.arguments().forEach(place -> found.put(place, new Use(Share.ALL, "")));
+    } else if (action instanceof GiveBack it) {
+      found.put(it.from(), new Use(Share.ALL, it.name()));
     } else if (action instanceof Move it) {
       if (it.isWhole()) {
         found.remove(it.from());

@@ -11,6 +11,10 @@ import tollgate.syntax.service.Node;
 final class Terms {
   private Terms() {}
 
+  static Position positionOf(int at) {
+    return new Position(tollgate.kernel.Position.line(at), tollgate.kernel.Position.column(at), 0);
+  }
+
   static int at(Node node) {
     return at(node.at());
   }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
 class MovesTest {
@@ -165,7 +166,61 @@ class MovesTest {
     assertSale(isSound, code);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | if (count(pay) >= 100) { PRICE }; FEE
+          false | if (count(pay) >= 100) { PRICE }; deposit(pay, caller())
+          false | let buyer = caller(); if (count(pay) >= 100) { PRICE }; deposit(pay, buyer)
+          false | if (count(pay) < 100) { emit(0) } else { PRICE }; FEE; deposit(pay, caller())
+          false | if (count(pay) >= 100) { settle(pay.split(100) else abort "no") }; FEE
+          false | var due: Stack = (); if (count(pay) > 99) { due = pay.upTo(100) }; deposit(due, owner); FEE
+          false | each _ in [1, 2] { if (count(pay) >= 100) { PRICE }; FEE }
+          true | if (count(pay) >= 100) { PRICE }; deposit(pay, owner)
+          true | if (count(pay) >= 100) { PRICE } else { FEE }; deposit(pay, caller())
+          true | if (count(pay) >= 100) { PRICE } else { refund(pay) }
+          false | if (count(pay) >= 100) { refund(rehome(pay, owner)) }
+          true | if (time > 0) { PRICE }; FEE; deposit(pay, caller())
+          true | if (count(pay) > 500) { deposit(pay.upTo(400), caller()) }; PRICE
+          true | let n = count(pay) / 100; if (n > 0) { deposit(pay.split(n) else (), owner) }; FEE
+          """)
+  void noLaterPaymentHidesASkippedPrice(boolean isSound, String code) {
+    assertSale(isSound, code);
+  }
+
+  @Test
+  void aCallThatHasChangedNothingMayGiveAllBack() {
+    String source =
+        """
+        purse owner
+        service "s" ends never {
+          cell sold: Nat
+          method buy(pay: Stack) {
+            if (count(pay) >= 100) { sold += 1; deposit(pay.upTo(100), owner) }
+            deposit(pay, caller())
+          }
+        }""";
+    assertThat(((Compilation.Compiled) Sources.compile(source)).faults()).isEmpty();
+  }
+
+  @ExpectedToFail(
+      value = "journal/bugs/price-skipped-in-a-timer.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void norIsAPriceSkippedInATimerThatWasHandedTheStack() {
+    assertSale(
+        false,
+        "try later(pay) at time else abort \"no\"",
+        "private method later(pay: Stack) { if (count(pay) > 99) { PRICE } }");
+  }
+
   private static void assertSale(boolean isSound, String code) {
+    assertSale(isSound, code, "");
+  }
+
+  private static void assertSale(boolean isSound, String code, String method) {
     String source =
         """
         purse owner
@@ -176,14 +231,17 @@ class MovesTest {
           private method note(n: Nat) { sold = n }
           private method charge(n: Nat, pay: Stack) { if (n > 99) { PRICE } }
           method buy(time: Int, pay: Stack) { sold += 1; %s }
+          %s
         }"""
-            .formatted(code)
+            .formatted(code, method)
             .replace("PRICE", "deposit(pay.split(100) else abort \"no\", owner)")
             .replace("FEE", "deposit(pay.split(1) else abort \"no\", owner)");
-    assertThat(
-            Sources.compile(source) instanceof Compilation.Failed(var errors)
-                ? errors.getFirst().message()
-                : "sound")
+    List<Diagnostic> errors =
+        switch (Sources.compile(source)) {
+          case Compilation.Failed it -> it.errors();
+          case Compilation.Compiled it -> it.faults();
+        };
+    assertThat(errors.isEmpty() ? "sound" : errors.getFirst().message())
         .contains(isSound ? "sound" : "go back to its home");
   }
 }

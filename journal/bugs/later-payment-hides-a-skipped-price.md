@@ -1,0 +1,15 @@
+# A later payment hid a skipped price
+
+- Ids: `contracts/later-payment-hides-a-skipped-price`
+- Status: fixed
+- Found by: a model tester, on real validators of 0.8.0
+- Test: [`MovesTest.noLaterPaymentHidesASkippedPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java)
+
+**Seen.** The manual's refused sale compiled if a fee, or `deposit(pay, caller())`, followed the `if`. A buyer who gave 99 had the sale.
+
+**Cause.** [The check](../skipped-payments.md) compared the most that any later path pays, and the later payment made both ways equal.
+
+**Fix.** Where the caller's amount may choose the way, it also compares what is paid before the ways meet. A new home that is not the caller's counts as a payment, and giving the stack back to `caller()` does not make up for the skip.
+Paying all of it to another still does, so a fee on large payments alone is sound. So does `refund`, which is how the manual says to mean it.
+
+**Left.** An `emit` is no change, since a call may decline with an event. [A timer that is handed the stack](price-skipped-in-a-timer.md) is not covered.
