@@ -44,7 +44,7 @@ final class Callees {
             .flatMap(review -> review.objections().stream())
             .map(why -> new Unproved(why.code(), subject + why.message(), 0, 0, why.advice()))
             .forEach(objections::add);
-        open.addAll(found.imports());
+        open.addAll(RunningContract.importsBehind(found, session));
       } else if (imports.contains(wanted) && !mayBeUnpublished) {
         // What a running contract pins was once published, so if that is missing it has gone.
         objections.add(

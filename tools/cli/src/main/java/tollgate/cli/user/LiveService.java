@@ -81,7 +81,7 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
       Published found = session.ifPublished(names.get(i), 0).orElse(null);
       if (found != null) {
         reached.put(names.get(i), found);
-        found.imports().stream()
+        RunningContract.importsBehind(found, session).stream()
             .map(Import::name)
             .filter(it -> !names.contains(it))
             .forEach(names::add);

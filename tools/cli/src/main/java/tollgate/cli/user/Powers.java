@@ -73,7 +73,7 @@ final class Powers {
     if (called.running().filter(it -> it.program().source().isEmpty()).isPresent()) {
       rows.add(row("warning", Shown.quoted(label) + ": " + Review.NO_SOURCE));
     }
-    rows.addAll(overImports(called.imports(), session));
+    rows.addAll(overImports(RunningContract.importsBehind(called, session), session));
     return rows;
   }
 
@@ -81,7 +81,7 @@ final class Powers {
     Map<Name, Published> reached =
         LiveService.reachedFrom(first.stream().map(Import::name).toList(), session);
     Set<Import> pinned = new LinkedHashSet<>(first);
-    reached.values().forEach(it -> pinned.addAll(it.imports()));
+    reached.values().forEach(it -> pinned.addAll(RunningContract.importsBehind(it, session)));
     List<String> rows = new ArrayList<>();
     for (Import wanted : pinned) {
       Published found = reached.get(wanted.name());

@@ -53,14 +53,8 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
         .join();
   }
 
-  /** A service's upgrade replaces its code, where a plain one leaves the first version running. */
   static List<Review> ofWhatRuns(Published name, Session session) {
-    List<Optional<RunningContract>> versions = new ArrayList<>();
-    if (name.upgrade().isEmpty() || name.upgradable().isEmpty()) {
-      versions.add(RunningContract.behind(name));
-    }
-    name.upgrade().ifPresent(id -> versions.add(RunningContract.upgradeOf(name, id, session)));
-    return versions.stream()
+    return RunningContract.answering(name, session).stream()
         .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
         .toList();
   }

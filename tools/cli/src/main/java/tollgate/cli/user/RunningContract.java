@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,28 @@ record RunningContract(
   List<Import> addedImports() {
     int first = bindings().map(it -> it.intent().imports().size()).orElse(0);
     return imports().stream().skip(first).toList();
+  }
+
+  /**
+   * All the code that can answer a name, each empty if it cannot be had. A service's upgrade
+   * replaces its code, where a plain one leaves the first version running.
+   */
+  static List<Optional<RunningContract>> answering(Published name, Session session) {
+    List<Optional<RunningContract>> versions = new ArrayList<>();
+    if (name.upgrade().isEmpty() || name.upgradable().isEmpty()) {
+      versions.add(behind(name));
+    }
+    name.upgrade().ifPresent(id -> versions.add(upgradeOf(name, id, session)));
+    return versions;
+  }
+
+  /** What a call to a name can reach next, by any of that code. */
+  static List<Import> importsBehind(Published name, Session session) {
+    return answering(name, session).stream()
+        .flatMap(Optional::stream)
+        .flatMap(it -> it.imports().stream())
+        .distinct()
+        .toList();
   }
 
   /** The code that now answers a name, which that deployment brought. */

@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -271,6 +272,42 @@ class DeceptionTest {
     for (String read : List.of("name dev:0 giving", "call dev:0 giving give --out give.json")) {
       assertThat(desk.run(read).out()).containsPattern("upgradable.*till.*which it calls");
     }
+  }
+
+  @Test
+  void aFlawedContractBehindAPlainUpgradeIsNotPaid() throws IOException {
+    Map.of(
+            "pool",
+            """
+            new add, pot in {
+              publish add | pot!(0, ()) |
+              contract add(@shares: Nat, @pay: Stack) = {
+                for (@price, @all <- pot) { pot!(count(all) / shares, join(all, pay)) }
+              }
+            }""",
+            "savings",
+            """
+            new save, kept in {
+              publish save | kept!(()) |
+              upgradable<80> contract save(@money: Stack) keeps kept = {
+                for (@all <- kept) { kept!(join(all, money)) }
+              }
+            }""",
+            "savingsnext",
+            """
+            import save from "savings.rho"
+            import add from "pool.rho"
+            upgrade contract save(@money: Stack) keeps kept = { add!(1, money) }""")
+        .forEach(
+            (name, source) ->
+                assertDoesNotThrow(() -> Files.writeString(folder.resolve(name + ".rho"), source)));
+    send("deploy pool.rho --allow-faults");
+    send("deploy savings.rho");
+    send("deploy savingsnext.rho --allow-faults");
+    write("import save\nsave!(draw(payer, 500))");
+
+    assertThat(desk.run("deploy it.rho").err())
+        .contains("\"add\"", "caller-can-fault", "Nothing was sent");
   }
 
   @Test
