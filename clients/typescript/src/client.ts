@@ -330,7 +330,8 @@ export class Client {
 
   /**
    * Who signed the deployments of some receipts, and what they called, by id. Each is proved by its
-   * receipt. One is absent if a service sent it, or if no validator keeps the cut that brought it.
+   * receipt. One is absent if a service sent it, if no validator keeps the cut that brought it,
+   * or if this release cannot read it.
    */
   async particulars(receipts: readonly Receipt[]): Promise<ReadonlyMap<Hash, Particulars>> {
     const search = new ParticularsSearch(receipts);

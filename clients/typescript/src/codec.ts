@@ -228,6 +228,11 @@ export class Decoder {
     return value;
   }
 
+  /** A number that a signer chose freely. Past 2^53 it is rounded, and cannot be encoded again. */
+  roughNat(): number {
+    return Number(this.tokens());
+  }
+
   signed(): bigint {
     const zigzag = BigInt(this.#unsigned());
     return int64((zigzag >> 1n) ^ -(zigzag & 1n));

@@ -21,7 +21,12 @@ export interface KeyLimits {
 export type LimitedKey = OwnerKey & KeyLimits;
 
 export function decodeLimitedKey(from: Decoder): LimitedKey {
-  const start = { key: from.hash(), serial: from.nat(), untilMs: from.nat(), periodMs: from.nat() };
+  const start = {
+    key: from.hash(),
+    serial: from.roughNat(),
+    untilMs: from.nat(),
+    periodMs: from.nat(),
+  };
   const allowances = from.list(
     () => ({ asset: from.hash(), amount: from.tokens() }),
     ALLOWANCES_MAX,

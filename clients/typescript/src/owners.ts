@@ -58,7 +58,7 @@ export function checkOwners(owners: Owners): Owners {
 }
 
 export function decodeKeys(from: Decoder): OwnerKey[] {
-  return from.list(() => ({ key: from.hash(), serial: from.nat() }), OWNERS_MAX);
+  return from.list(() => ({ key: from.hash(), serial: from.roughNat() }), OWNERS_MAX);
 }
 
 export function encodeKeys(keys: readonly OwnerKey[], out: Encoder): Encoder {
@@ -68,13 +68,13 @@ export function encodeKeys(keys: readonly OwnerKey[], out: Encoder): Encoder {
 export function decodeOwners(from: Decoder): Owners {
   return checkOwners({
     name: from.hash(),
-    version: from.nat(),
+    version: from.roughNat(),
     threshold: from.nat(),
     keys: decodeKeys(from),
     limited: from.list(() => decodeLimitedKey(from), LIMITED_MAX),
     ...(from.bool() && {
       guardians: {
-        serial: from.nat(),
+        serial: from.roughNat(),
         threshold: from.nat(),
         delayMs: from.nat(),
         keys: from.list(() => from.hash(), OWNERS_MAX),

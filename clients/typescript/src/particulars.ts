@@ -1,6 +1,6 @@
 import { callProgram } from "./call-program.js";
 import type { Role } from "./clauses.js";
-import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
+import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError } from "./codec.js";
 import { type Data, decodeArguments } from "./data.js";
 import { decodeIntent, type Import, type Intent } from "./deployment.js";
 import { readHeader, SERVICE_VERSION } from "./header.js";
@@ -50,10 +50,32 @@ export interface Particulars {
 
 /** Throws unless the bytes hash to the id, which the caller takes from a verified receipt. */
 export function verifyParticulars(id: Hash, bytes: SignedBytes): Particulars {
-  const { code } = bytes;
-  demand(Encoder.tagged("D").raw(bytes.intent).digest() === id, "that is another's intent");
+  checkId(id, bytes);
   const intent = Decoder.whole(bytes.intent, decodeIntent);
+  checkCode(intent, bytes);
+  return particularsOf(id, intent, bytes);
+}
+
+function checkId(id: Hash, bytes: SignedBytes): void {
+  demand(Encoder.tagged("D").raw(bytes.intent).digest() === id, "that is another's intent");
+}
+
+function checkCode(intent: Intent, { code }: SignedBytes): void {
   demand(!code || hashOf(code) === intent.program, "the program is not the one that was signed");
+}
+
+/** For bytes that are proved. If they cannot be read, their signer is at fault, and no validator. */
+function ifReadable<T>(read: () => T): T | undefined {
+  try {
+    return read();
+  } catch (thrown) {
+    if (thrown instanceof MalformedError) return undefined;
+    throw thrown;
+  }
+}
+
+function particularsOf(id: Hash, intent: Intent, bytes: SignedBytes): Particulars {
+  const { code } = bytes;
   const header = code && readHeader(code);
   const assumed = code && readOutline(code)?.imports;
   const [service, method] = [intent.imports[0], assumed?.[0]?.[0]];
@@ -100,6 +122,7 @@ function isOfMessage(receipt: Receipt): boolean {
 /** Gathers the particulars of some receipts, from as many validators as that takes. */
 export class ParticularsSearch {
   readonly found = new Map<Hash, Particulars>();
+  readonly #settled = new Set<Hash>();
   readonly #ids: readonly Hash[];
   readonly #minHeight: number;
 
@@ -124,7 +147,7 @@ export class ParticularsSearch {
   }
 
   #isLacking(id: Hash): boolean {
-    return this.found.get(id)?.bytes.code === undefined;
+    return !this.#settled.has(id);
   }
 
   async #fetch(ids: Hash[], peer: Peer, signal: AbortSignal): Promise<Json[]> {
@@ -146,8 +169,16 @@ export class ParticularsSearch {
     const id = item.get("id").hash();
     demand(asked.includes(id), "that intent was not asked for");
     const bytes = { intent: item.get("intent").base64(), code: item.find("code")?.base64() };
-    const particulars = verifyParticulars(id, bytes);
-    if (this.#isLacking(id)) this.found.set(id, particulars);
+    checkId(id, bytes);
+    const intent = ifReadable(() => Decoder.whole(bytes.intent, decodeIntent));
+    if (intent) checkCode(intent, bytes);
+    if (intent && this.#isLacking(id)) {
+      const particulars =
+        ifReadable(() => particularsOf(id, intent, bytes)) ??
+        ifReadable(() => particularsOf(id, intent, { intent: bytes.intent }));
+      if (particulars) this.found.set(id, particulars);
+    }
+    if (!intent || bytes.code) this.#settled.add(id);
     return id;
   }
 }

@@ -1,6 +1,6 @@
 // Texts that come with payments. The Java class Reference gives the rules.
 import { base64, hex } from "@scure/base";
-import { checkHash, demand, type Hash, HASH_BYTES, toHex } from "./codec.js";
+import { checkHash, demand, type Hash, HASH_BYTES, hashOf, toHex } from "./codec.js";
 import { address } from "./data.js";
 import type { Deployment } from "./deployment.js";
 import { type Item, itemsOf, TOKEN } from "./items.js";
@@ -8,6 +8,7 @@ import type { Domain } from "./network.js";
 import { type Call, Program } from "./program.js";
 import type { Purse } from "./purse.js";
 import type { Event, Receipt } from "./receipt.js";
+import { hasEarlier } from "./run.js";
 
 const TEXT_BYTES_MAX = 140;
 
@@ -23,7 +24,7 @@ export interface Reference {
   readonly text: string;
   /** The deployment whose code gave it. */
   readonly emitter: Hash;
-  /** Present only if the payer itself gave it. Otherwise it is only the emitter's word. */
+  /** Present only if the receipt shows that the purse that paid signed it. Otherwise it is only the emitter's word. */
   readonly payer?: Hash;
 }
 
@@ -47,45 +48,67 @@ export function payment(network: Domain, order: Payment): Deployment {
 
 /** Any code can emit a reference, so this keeps only those that have payments to match. */
 export function referencesOf(receipt: Receipt): Reference[] {
-  const claimed = new Map<string, Reference[]>();
-  for (const claim of receipt.events.flatMap(claimIn)) {
-    const group = claim.payee + claim.asset + claim.emitter;
-    const claims = claimed.get(group) ?? [];
-    claimed.set(group, claims);
-    claims.push(claim);
-  }
+  const claimed = groupBy(
+    receipt.events.flatMap(claimIn),
+    ({ reference }) => reference.payee + reference.asset + reference.emitter,
+  );
   if (claimed.size === 0) return [];
-  const payments = itemsOf(receipt).filter((it) => it.kind === "payment" && it.amount > 0n);
-  return [...claimed.values()].flatMap((claims) => borneOut(claims, payments, receipt));
+  const items = itemsOf(receipt);
+  const payments = groupBy(
+    items.filter((it) => it.kind === "payment" && it.amount > 0n),
+    (it) => it.purse + it.asset,
+  );
+  const drawn = drawnIn(receipt, items);
+  return [...claimed.values()].flatMap((claims) => {
+    const [{ reference, signer }] = claims;
+    const references = claims.map((it) => it.reference);
+    const paid: Item[] = payments.get(reference.payee + reference.asset) ?? [];
+    // A deployment's own code speaks only for money that left a balance in its receipt.
+    const isOwn = reference.emitter === receipt.id && receipt.status !== "follow-up";
+    const matching = paid.filter(
+      (it) => !isOwn || (drawn.get(`${it.counterparty}${it.asset}`) ?? 0n) >= it.amount,
+    );
+    if (sumOf(references) > sumOf(matching)) return [];
+    const payer = isOwn && paid.length === 1 ? matching[0]?.counterparty : undefined;
+    return payer !== undefined && hasSigned(payer, signer, receipt)
+      ? references.map((it) => ({ ...it, payer }))
+      : references;
+  });
 }
 
-/** A deployment's own code speaks only for the money that it drew. */
-function borneOut(claims: Reference[], all: Item[], receipt: Receipt): Reference[] {
-  const [first] = claims;
-  const payments = all.filter((it) => it.purse === first?.payee && it.asset === first.asset);
-  const isOwn = first?.emitter === receipt.id && receipt.status !== "follow-up";
-  const matching = payments.filter((it) => !isOwn || wasDrawn(it, receipt));
-  if (sumOf(claims) > sumOf(matching)) return [];
-  const payer = isOwn && payments.length === 1 ? matching[0]?.counterparty : undefined;
-  return payer === undefined ? claims : claims.map((it) => ({ ...it, payer }));
+/** A debit alone does not show it: anyone can have a service collect, or an estate paid out. */
+function hasSigned(purse: Hash, firstSigner: Hash, receipt: Receipt): boolean {
+  return (
+    purse === firstSigner ||
+    (!hasEarlier(receipt) && purse === receipt.debits[0]?.purse) ||
+    receipt.program === hashOf(base64.decode(PAYMENT))
+  );
 }
 
-function wasDrawn(payment: Item, receipt: Receipt): boolean {
-  const { asset, counterparty, amount } = payment;
-  const least = amount + putUpToRun(payment, receipt);
-  const flow = asset === TOKEN ? receipt : receipt.assets.find((it) => it.asset === asset);
-  return flow?.debits.some((it) => it.purse === counterparty && it.tokens >= least) ?? false;
+/** Each debit, less the fuel and deposit. A sponsor gives those, and vouches for nothing. */
+function drawnIn(receipt: Receipt, items: readonly Item[]): Map<string, bigint> {
+  const putUp = receipt.bound + receipt.surcharge.deposit + receipt.surcharge.fee;
+  const fuelled = new Set(items.filter((it) => it.kind === "fuel").map((it) => it.purse));
+  const drawn = new Map<string, bigint>();
+  for (const { asset, debits } of [{ asset: TOKEN, debits: receipt.debits }, ...receipt.assets])
+    for (const { purse, tokens } of debits) {
+      const net = asset === TOKEN && fuelled.has(purse) ? tokens - putUp : tokens;
+      if (net > (drawn.get(purse + asset) ?? 0n)) drawn.set(purse + asset, net);
+    }
+  return drawn;
 }
 
-/** The fuel and deposit in its payer's debit. A sponsor gives these, and vouches for nothing. */
-function putUpToRun({ asset, counterparty }: Item, receipt: Receipt): bigint {
-  const paidFuel =
-    asset === TOKEN &&
-    itemsOf(receipt).some((it) => it.kind === "fuel" && it.purse === counterparty);
-  return paidFuel ? receipt.bound + receipt.surcharge.deposit + receipt.surcharge.fee : 0n;
+function groupBy<T>(all: readonly T[], keyOf: (it: T) => string): Map<string, [T, ...T[]]> {
+  const groups = new Map<string, [T, ...T[]]>();
+  for (const it of all) {
+    const group = groups.get(keyOf(it));
+    if (group) group.push(it);
+    else groups.set(keyOf(it), [it]);
+  }
+  return groups;
 }
 
-function claimIn({ topic, data, emitter }: Event): Reference[] {
+function claimIn({ topic, data, emitter }: Event): { reference: Reference; signer: Hash }[] {
   if (!(emitter && data instanceof Object && "tuple" in data)) return [];
   const [tag, asset, amount, text] = data.tuple;
   return data.tuple.length === 4 &&
@@ -96,7 +119,18 @@ function claimIn({ topic, data, emitter }: Event): Reference[] {
     amount > 0n &&
     typeof text === "string" &&
     fits(text)
-    ? [{ payee: topic, asset: toHex(asset), amount, text, emitter: emitter.deployment }]
+    ? [
+        {
+          reference: {
+            payee: topic,
+            asset: toHex(asset),
+            amount,
+            text,
+            emitter: emitter.deployment,
+          },
+          signer: emitter.signer,
+        },
+      ]
     : [];
 }
 

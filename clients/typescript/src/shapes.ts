@@ -200,24 +200,37 @@ function entriesOf(value: unknown, path: string): Map<string, unknown> {
   return new Map(Object.entries(value));
 }
 
-export function fromData(shape: Shape, data: Data | undefined): unknown {
-  const value = data === undefined ? undefined : read(shape, data);
+/** @param misfit is told of each part that is not of its shape, which then stays as it came */
+export function fromData(
+  shape: Shape,
+  data: Data | undefined,
+  misfit: (message: string) => void = (message) => {
+    throw new MalformedError(message);
+  },
+): unknown {
+  const value = data === undefined ? undefined : read(shape, data, misfit);
   if (value !== undefined) return value;
-  throw new MalformedError(`the service gave a value that is no ${spell(shape)}`);
+  misfit(
+    typeof shape === "object" && "oneOf" in shape
+      ? "the service gave a member that these bindings lack: write them again"
+      : `the service gave a value that is no ${spell(shape)}`,
+  );
+  return data;
 }
 
-function read(shape: Shape, data: Data): unknown {
+function read(shape: Shape, data: Data, misfit: (message: string) => void): unknown {
   if (typeof shape === "string") return scalarOf(shape)[0].fromData(data);
-  if ("oneOf" in shape) {
-    const isKnown = typeof data === "string" && shape.oneOf.includes(data);
-    demand(isKnown, `the service gave a member that these bindings lack: write them again`);
-    return data;
-  }
+  if ("oneOf" in shape)
+    return typeof data === "string" && shape.oneOf.includes(data) ? data : undefined;
   if ("list" in shape)
-    return Array.isArray(data) ? data.map((item: Data) => fromData(shape.list, item)) : undefined;
+    return Array.isArray(data)
+      ? data.map((item: Data) => fromData(shape.list, item, misfit))
+      : undefined;
   if (!(data instanceof Object && "tuple" in data) || data.tuple.length !== shape.length)
     return undefined;
   if (shape.length === 0) return null;
-  const fields = shape.map(([name, part], i) => [name, fromData(part, data.tuple[i])] as const);
+  const fields = shape.map(
+    ([name, part], i) => [name, fromData(part, data.tuple[i], misfit)] as const,
+  );
   return isNamed(shape) ? Object.fromEntries(fields) : fields.map(([, field]) => field);
 }

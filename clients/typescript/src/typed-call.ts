@@ -8,7 +8,11 @@ import { fromData, type Shape, spell } from "./shapes.js";
 
 /** What a call's verified receipt says. Only one that was executed has changed the service. */
 export type Ending<T> = { readonly receipt: Certified<FinalReceipt> } & Readonly<
-  | { kind: "executed"; value: T }
+  /**
+   * With a `misfit`, it ran all the same, but a part of the value is not of the bindings' type and
+   * stands as it came. An upgrade that adds a member to an enumeration does that.
+   */
+  | { kind: "executed"; value: T; misfit?: string }
   /** The message has the service's own text. */
   | { kind: "aborted"; message: string }
   /** The message is the code of the receipt's refusal. Nothing was charged. */
@@ -64,7 +68,10 @@ export class TypedCall<T> {
     if (receipt.status === "faulted")
       return { kind: "aborted", message: receipt.faults[0]?.message ?? "", receipt };
     // An empty result is not printed.
-    const value = spell(this.result) === "()" ? null : fromData(this.result, receipt.outputData[0]);
-    return { kind: "executed", value: value as T, receipt };
+    if (spell(this.result) === "()") return { kind: "executed", value: null as T, receipt };
+    // It has run and paid, so nothing may throw.
+    const noted: { misfit?: string } = {};
+    const value = fromData(this.result, receipt.outputData[0], (it) => (noted.misfit ??= it));
+    return { kind: "executed", value: value as T, receipt, ...noted };
   }
 }

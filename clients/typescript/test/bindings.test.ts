@@ -15,10 +15,11 @@ import {
   referencesOf,
   TOKEN,
   SigningKey,
-  type TypedCall,
   verifyParticulars,
   WebKey,
 } from "../src/index.js";
+import { Decoder, Encoder, MalformedError } from "../src/codec.js";
+import { TypedCall } from "../src/typed-call.js";
 import { Devnet } from "./devnet.js";
 import { until } from "./waiting.js";
 import kinds from "./kinds.bindings.js";
@@ -105,6 +106,64 @@ test("a payment has its payer's reference, and a forged one is dropped", async (
   assert.deepEqual(referencesOf({ ...paid, events: toOther }), []);
   const withOneLessDrawn = { ...paid, bound: paid.bound + 1n };
   assert.deepEqual(referencesOf(withOneLessDrawn), [], "fuel backs no reference");
+});
+
+test("a debit of a purse that may not have signed gives no payer's reference", async () => {
+  const order = { signers: [owner], to: bobs, amount: 5n, reference: "A" } as const;
+  const paid = await net.submit(payment(net.network, order));
+  const other = Purse.of(SigningKey.development(5)).address;
+  // As if another had signed and paid the fuel, and a service had collected from the purse.
+  const collected = {
+    ...paid,
+    debits: [
+      { purse: other, tokens: paid.bound + paid.surcharge.deposit + paid.surcharge.fee },
+      { purse: name.publisher, tokens: 5n },
+    ],
+    credits: paid.credits.map((it) => (it.purse === name.publisher ? { ...it, purse: other } : it)),
+    events: paid.events.map((it) => ({ ...it, emitter: { deployment: paid.id, signer: other } })),
+  };
+  const payersIn = (program: string) =>
+    referencesOf({ ...collected, program }).map((it) => it.payer);
+  assert.deepEqual(payersIn(program.hash), [undefined]);
+  assert.deepEqual(payersIn(paid.program), [name.publisher], "this block collects nothing");
+});
+
+test("a call that has run is executed, though its result does not fit the bindings", async () => {
+  const { deployment } = methods.add({ amount: 0n }, asBob);
+  const receipt = await net.submit(deployment);
+  const older = new TypedCall(net.client, deployment, [], { list: { oneOf: ["Open"] }, max: 2 });
+  const ending = older.endingIn({ ...receipt, outputData: [["Open", "Lost"]] });
+  assert.ok(ending.kind === "executed");
+  assert.deepEqual(ending.value, ["Open", "Lost"]);
+  assert.match(ending.misfit ?? "", /write them again/);
+  assert.equal((await older.submit()).kind, "executed");
+});
+
+test("a stranger's serial of 2^60 leaves particulars readable", async (t) => {
+  const [stranger, unused] = [SigningKey.development(5), SigningKey.development(6)];
+  const plain = payment(net.network, { signers: [stranger], to: bobs, amount: 1n, reference: "A" });
+  const encode = Object.getOwnPropertyDescriptor(Encoder.prototype, "nat")?.value as Encoder["nat"];
+  t.mock.method(Encoder.prototype, "nat", function (this: Encoder, value: number) {
+    return value === 2 ** 60 ? this.tokens(BigInt(value)) : encode.call(this, value);
+  });
+  const intent = {
+    ...plain.intent,
+    approvers: [[{ key: stranger.publicKey, serial: 0 }]],
+    seats: [{ name: unused.publicKey, approvers: [{ key: unused.publicKey, serial: 2 ** 60 }] }],
+  };
+  const odd = await net.submit(
+    Deployment.unsigned(intent, Reflect.get(plain, "program") as Uint8Array).fundedBy(stranger),
+  );
+  t.mock.restoreAll();
+  const found = await net.client.particulars([odd]);
+  assert.deepEqual(found.get(odd.id)?.signers, [Purse.of(stranger).address]);
+
+  // An intent that cannot be read at all is left out, and no validator is blamed.
+  t.mock.method(Decoder.prototype, "roughNat", () => {
+    throw new MalformedError("unreadable");
+  });
+  const birth = await net.client.receipt(service.name.pin);
+  assert.deepEqual([...(await net.client.particulars([odd, birth])).keys()], [birth.id]);
 });
 
 test("a call that is submitted twice runs once, and wide numbers are exact", async () => {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.protocol.Booking;
 import tollgate.protocol.Item;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
@@ -25,7 +26,7 @@ record Posting(
     String status,
     @Nullable List<Name> contracts,
     List<Item> items,
-    List<Reference> references) {
+    List<Booking> bookings) {
   private static final Item.Kind[] KINDS = Item.Kind.values();
 
   static Posting of(Receipt receipt, Contracts contracts, Hash purse) {
@@ -41,7 +42,9 @@ record Posting(
         Json.word(receipt.status()),
         contracts.of(receipt).orElse(null),
         items,
-        receipt.references().stream().filter(it -> items.stream().anyMatch(it::concerns)).toList());
+        Booking.of(receipt).stream()
+            .filter(it -> purse.equals(it.reference().payee()) || purse.equals(it.from()))
+            .toList());
   }
 
   static Posting decode(Decoder in) {
@@ -53,32 +56,32 @@ record Posting(
         in.bool() ? in.list(in.remaining(), Name::decode) : null,
         in.list(
             in.remaining(),
-            _ ->
-                new Item(
-                    in.hash(),
-                    in.hash(),
-                    in.tag(KINDS),
-                    in.signed(),
-                    in.bool() ? in.hash() : null)),
-        in.list(in.remaining(), Posting::decodeReference));
+            _ -> new Item(in.hash(), in.hash(), in.tag(KINDS), in.signed(), decodePurse(in))),
+        in.list(in.remaining(), Posting::decodeBooking));
   }
 
-  private static Reference decodeReference(Decoder in) {
-    return new Reference(
-        in.hash(),
-        in.hash(),
-        in.nat(),
-        in.text(in.remaining()),
-        in.hash(),
-        in.bool() ? in.hash() : null);
+  private static Booking decodeBooking(Decoder in) {
+    return new Booking(
+        new Reference(
+            in.hash(), in.hash(), in.nat(), in.text(in.remaining()), in.hash(), decodePurse(in)),
+        decodePurse(in));
   }
 
-  private static void encodeReference(Reference it, Encoder out) {
-    Hash payer = it.payer();
+  private static void encodeBooking(Booking booking, Encoder out) {
+    Reference it = booking.reference();
     out.hash(it.payee()).hash(it.asset()).nat(it.amount()).text(it.text()).hash(it.emitter());
-    out.bool(payer != null);
-    if (payer != null) {
-      out.hash(payer);
+    encodePurse(it.payer(), out);
+    encodePurse(booking.from(), out);
+  }
+
+  private static @Nullable Hash decodePurse(Decoder in) {
+    return in.bool() ? in.hash() : null;
+  }
+
+  private static void encodePurse(@Nullable Hash purse, Encoder out) {
+    out.bool(purse != null);
+    if (purse != null) {
+      out.hash(purse);
     }
   }
 
@@ -89,13 +92,9 @@ record Posting(
     }
     out.nat(items.size());
     for (Item item : items) {
-      Hash other = item.counterparty();
       out.hash(item.purse()).hash(item.asset()).tag(item.kind()).signed(item.amount());
-      out.bool(other != null);
-      if (other != null) {
-        out.hash(other);
-      }
+      encodePurse(item.counterparty(), out);
     }
-    out.list(references, Posting::encodeReference);
+    out.list(bookings, Posting::encodeBooking);
   }
 }

@@ -13,6 +13,7 @@ import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.protocol.Booking;
 import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
@@ -48,34 +49,45 @@ final class Sheet {
   }
 
   void item(Posting posting, Item item, long balance) throws IOException {
+    StringJoiner cell = new StringJoiner(" | ");
+    for (Booking it : posting.bookings()) {
+      if (it.isOn(item)) {
+        cell.add(shown(it.reference(), Math.abs(item.amount())));
+      }
+    }
+    row(posting, item.asset(), item, balance, cell.length() == 0 ? null : cell.toString());
+  }
+
+  /** A row for a reference to the purse that is on none of its payments. */
+  void unplaced(Posting posting, Reference reference, long balance) throws IOException {
+    row(posting, reference.asset(), null, balance, shown(reference, 0));
+  }
+
+  private void row(
+      Posting posting, Hash asset, @Nullable Item item, long balance, @Nullable String references)
+      throws IOException {
     List<Name> contracts = posting.contracts();
-    Hash other = item.counterparty();
+    Hash other = item == null ? null : item.counterparty();
     printer.printRecord(
         Instant.ofEpochMilli(posting.timeMs()),
         posting.height(),
         posting.id(),
         posting.status(),
-        name(item.asset()),
-        id(item.asset()),
-        Json.word(item.kind()),
-        item.amount(),
+        name(asset),
+        id(asset),
+        item == null ? "reference" : Json.word(item.kind()),
+        item == null ? 0 : item.amount(),
         balance,
         other == null ? null : TextForm.ADDRESS.format(other),
         contracts == null ? null : listed(contracts),
         contracts == null ? "the receipt or program that names its contract is pruned" : null,
-        referencesOn(item, posting));
+        references);
   }
 
-  private static @Nullable String referencesOn(Item item, Posting posting) {
-    StringJoiner cell = new StringJoiner(" | ");
-    for (Reference it : posting.references()) {
-      if (it.concerns(item)) {
-        String giver = it.payer() == null ? "deployment " + it.emitter() : "payer";
-        String part = it.amount() == Math.abs(item.amount()) ? "" : " for " + it.amount();
-        cell.add(giver + part + ": " + escaped(it.text()));
-      }
-    }
-    return cell.length() == 0 ? null : cell.toString();
+  private static String shown(Reference it, long rowAmount) {
+    String giver = it.payer() == null ? "deployment " + it.emitter() : "payer";
+    String part = it.amount() == rowAmount ? "" : " for " + it.amount();
+    return giver + part + ": " + escaped(it.text());
   }
 
   /** A row that moves nothing. */

@@ -18,10 +18,12 @@ import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
 import tollgate.codec.Hash;
+import tollgate.protocol.Booking;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Reference;
 import tollgate.schema.AssetBalances;
 
 /** One purse's items from a time up to another, between its balances then. */
@@ -37,9 +39,11 @@ public final class Statement implements Closeable {
   /**
    * What was written.
    *
+   * @param endMs the time of its closing rows
    * @param prunedBelowHeight present if the start of the period is missing
    */
-  public record Summary(long items, List<Account> accounts, Optional<Long> prunedBelowHeight) {}
+  public record Summary(
+      long items, long endMs, List<Account> accounts, Optional<Long> prunedBelowHeight) {}
 
   private final Client client;
   private final Hash purse;
@@ -74,7 +78,7 @@ public final class Statement implements Closeable {
    */
   public Checkpoint gather(List<Anchor> earlier, long minHeight) throws IOException {
     LongSummaryStatistics saved = earlier.stream().mapToLong(Anchor::height).summaryStatistics();
-    CertifiedBalance tokens = client.balance(purse, Math.max(minHeight, saved.getMax())).join();
+    CertifiedBalance tokens = closingBalance(Math.max(minHeight, saved.getMax()));
     Checkpoint now = tokens.certified().checkpoint();
     add(List.of(Anchor.of(tokens)));
     readBack(now.height(), saved.getMin());
@@ -112,6 +116,16 @@ public final class Statement implements Closeable {
     return closing;
   }
 
+  /** A balance may be half a minute old, which must not shorten a period that is over. */
+  private CertifiedBalance closingBalance(long minHeight) {
+    boolean isOver = toMs <= System.currentTimeMillis();
+    CertifiedBalance tokens = client.balance(purse, minHeight).join();
+    while (isOver && tokens.certified().checkpoint().timeMs() < toMs) {
+      tokens = client.balance(purse, tokens.certified().checkpoint().height() + 1).join();
+    }
+    return tokens;
+  }
+
   private void readBack(long top, long savedHeight) throws IOException {
     lowest = postings.readBack(top, it -> it.timeMs() >= fromMs || it.height() > savedHeight);
     if (savedHeight < lowest - 1) {
@@ -145,6 +159,12 @@ public final class Statement implements Closeable {
               sheet.item(posting, item, balances.merge(item.asset(), item.amount(), Long::sum));
               items++;
             }
+            for (Booking it : posting.bookings()) {
+              if (it.from() == null) {
+                Reference reference = it.reference();
+                sheet.unplaced(posting, reference, balances.getOrDefault(reference.asset(), 0L));
+              }
+            }
           }
         });
     List<Account> accounts = new ArrayList<>();
@@ -158,7 +178,7 @@ public final class Statement implements Closeable {
       accounts.add(
           new Account(asset, opening.getOrDefault(asset, 0L), closing, heights, reconciles));
     }
-    return new Summary(items, accounts, keptFrom.map(_ -> lowest));
+    return new Summary(items, end.toEpochMilli(), accounts, keptFrom.map(_ -> lowest));
   }
 
   @Override
@@ -172,7 +192,7 @@ public final class Statement implements Closeable {
   private long anchorAssets(Set<Hash> moved, long minHeight) {
     Hash after = Hash.ZERO;
     for (boolean more = true; more; ) {
-      AssetBalances page = client.assets(purse, after, minHeight).join();
+      AssetBalances page = client.atNewest(minHeight).assets(purse, after).join();
       add(Anchor.of(page));
       more = page.more();
       after = more ? page.accounts().getLast().asset() : after;

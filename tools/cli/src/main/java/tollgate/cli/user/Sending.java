@@ -26,6 +26,7 @@ import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 
@@ -175,16 +176,36 @@ final class Sending {
 
   static int report(
       CertifiedReceipt proof, Optional<Signers> signers, Session session, Console console) {
+    // The rest takes time and can fail, and whoever sees no receipt may pay again.
+    Runnable showBare = () -> console.result(Shapes.of(proof), describe(proof));
+    Thread lastWords = new Thread(showBare);
     StringJoiner text = new StringJoiner("\n\na sent message: ");
-    Map<String, @Nullable Object> json = add(proof, signers, text, session, console);
+    Map<String, @Nullable Object> json;
     int exitCode = exitCode(proof.receipt());
-    List<Object> messages = new ArrayList<>();
-    for (Hash id : SentMessages.idsIn(proof.receipt())) {
-      CertifiedReceipt message = SentMessages.await(id, proof.receipt(), session);
-      messages.add(add(message, Optional.empty(), text, session, console));
-      exitCode = Math.max(exitCode, exitCode(message.receipt()));
+    List<Hash> sent = SentMessages.idsIn(proof.receipt());
+    Runtime.getRuntime().addShutdownHook(lastWords);
+    try {
+      json = add(proof, signers, text, session, console);
+      List<Object> messages = new ArrayList<>();
+      for (Hash id : sent) {
+        Optional<CertifiedReceipt> message = SentMessages.await(id, session);
+        if (message.isPresent()) {
+          messages.add(add(message.get(), Optional.empty(), text, session, console));
+        } else {
+          messages.add(Json.object("id", id, "status", "unknown"));
+          text.add("no receipt came. Do not call again, but ask later: tollgate receipt " + id);
+        }
+        exitCode =
+            Math.max(exitCode, message.map(it -> exitCode(it.receipt())).orElse(Action.BAD_RESULT));
+      }
+      json.put("messages", messages.isEmpty() ? null : messages);
+    } catch (RuntimeException e) {
+      console.progress("only the receipt itself can be shown: " + e.getMessage());
+      showBare.run();
+      return sent.isEmpty() ? exitCode : Action.BAD_RESULT;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(lastWords);
     }
-    json.put("messages", messages.isEmpty() ? null : messages);
     boolean isHalfDone = exitCode != exitCode(proof.receipt());
     console.result(
         json, text + (isHalfDone ? "\nThe call itself has run, and is not undone." : ""));

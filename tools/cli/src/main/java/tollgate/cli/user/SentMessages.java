@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tollgate.cli.Failure;
@@ -40,17 +41,12 @@ final class SentMessages {
         .toList();
   }
 
-  /** Fails if it has no final receipt in time. */
-  static CertifiedReceipt await(Hash id, Receipt call, Session session) {
+  /** Empty if it has no receipt in time. */
+  static Optional<CertifiedReceipt> await(Hash id, Session session) {
     try {
-      return ReceiptCommand.latest(id, session, true);
+      return Optional.of(ReceiptCommand.latest(id, session, true));
     } catch (Failure unanswered) {
-      throw Failure.of(
-              "no-receipt",
-              "the call %s has run, but no receipt came for its message %s"
-                  .formatted(call.id(), id))
-          .with("id", id)
-          .explained("Do not call again. Ask later: tollgate receipt " + id);
+      return Optional.empty();
     }
   }
 }

@@ -165,9 +165,12 @@ final class StatementCommand implements Action {
 
   /** Adds each file's checkpoint to {@code closings}. */
   private List<Anchor> anchors(Hash address, List<Checkpoint> closings) throws IOException {
+    if (saved.isEmpty()) {
+      return List.of();
+    }
+    Committee committee = target.session().client().followCommittee().join().newCommittee();
     List<Anchor> all = new ArrayList<>();
     for (Path file : saved) {
-      Committee committee = target.network().newCommittee();
       CertifiedBalance tokens =
           JsonValue.read(
               file, it -> Decoder.whole(it.get("proof").base64(), CertifiedBalance::decode));

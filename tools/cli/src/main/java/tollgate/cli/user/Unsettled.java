@@ -3,7 +3,6 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.protocol.Deployment;
@@ -26,13 +25,11 @@ final class Unsettled {
 
   /** For a deployment that was sent from {@code file}, and got no receipt. */
   static Failure advise(Failure failure, Deployment deployment, Path file) {
-    long untilMs = deployment.window().untilMs();
     return failure
         .with("file", file.toString())
-        .with("untilMs", untilMs)
         .explained(
-            "Do not make another yet: it can start until %s. %s"
-                .formatted(Instant.ofEpochMilli(untilMs), settling(file.toString())));
+            "Do not make another, however long you wait: it may be queued, and then runs even after its window. "
+                + settling(file.toString()));
   }
 
   /** For an id of which no receipt was found. */

@@ -113,7 +113,9 @@ final class VerifyCommand implements Action {
   private Claim checked(JsonValue saved, Committee committee, Set<String> uncovered) {
     Claim claim = claimOf(saved, committee);
     if (!claim.holds()) {
-      throw Failure.of("not-certified", "this network's committee did not certify " + file);
+      throw Failure.of("not-certified", "this network's committee did not certify " + file)
+          .explained(
+              "If the committee has changed since the network file was saved: tollgate committee follow");
     }
     // Whoever opens the file reads its fields, and not its proof.
     JsonValue proved = JsonValue.parse(Json.toText(claim.json()));

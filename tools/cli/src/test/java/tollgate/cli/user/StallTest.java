@@ -38,6 +38,10 @@ class StallTest {
       Call stalled = desk.run("submit payment.json --validator 0 --timeout 1 --json");
       assertThat(stalled.exitCode()).isEqualTo(1);
       assertThat(stalled.errorCode()).isEqualTo("no-receipt");
+      assertThat(stalled.out() + stalled.err())
+          .as("a queued deployment has no last moment")
+          .contains("however long you wait")
+          .doesNotContain("until");
 
       assertThat(lastWordsOfAStoppedSubmit(desk)).contains("no-receipt", "payment.json");
 
