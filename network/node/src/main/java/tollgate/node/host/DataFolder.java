@@ -23,7 +23,7 @@ import tollgate.host.Disk;
  *
  * <p>It contains {@code lock}, the validator's files in {@code store/}, and an empty file whose
  * name says which layout, network and key the folder belongs to. A name, unlike content, cannot be
- * torn.
+ * torn. Another such file names the newest release that has written there.
  */
 public final class DataFolder implements AutoCloseable {
   private static final String LOCK_FILE = "lock";
@@ -32,6 +32,12 @@ public final class DataFolder implements AutoCloseable {
 
   /** Up to 0.5.0, which would take a log of changes for damage, and so must refuse the folder. */
   private static final String FIRST_LAYOUT_VERSION = "v1";
+
+  /**
+   * A release takes what it cannot read for damage, and deletes it. Every release refuses a folder
+   * with a stamp that it does not know, so each new one must add its own here.
+   */
+  private static final String RELEASE_STAMP = STAMP_PREFIX + "release-0.9.0";
 
   /** Closing any handle on a file drops a process's lock on it, so a second is never opened. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
@@ -104,13 +110,14 @@ public final class DataFolder implements AutoCloseable {
     return !firstLayoutsStamps().isEmpty();
   }
 
-  /** Shuts releases up to 0.5.0 out. Call it after the last refusal, and before the first write. */
+  /** Shuts all earlier releases out. Call it after the last refusal, and before the first write. */
   public void takeOver() {
     Disk top = new FileDisk(path);
     for (String stamp : firstLayoutsStamps()) {
       top.rename(stamp, stamp.replaceFirst(FIRST_LAYOUT_VERSION, LAYOUT_VERSION));
-      top.syncNames();
     }
+    top.open(RELEASE_STAMP).close();
+    top.syncNames();
   }
 
   private List<String> firstLayoutsStamps() {
@@ -157,7 +164,10 @@ public final class DataFolder implements AutoCloseable {
     String owner = "-" + network + "-" + identity;
     String ours = STAMP_PREFIX + LAYOUT_VERSION + owner;
     String former = STAMP_PREFIX + FIRST_LAYOUT_VERSION + owner;
-    List<String> stamps = top.names().stream().filter(n -> n.startsWith(STAMP_PREFIX)).toList();
+    List<String> stamps =
+        top.names().stream()
+            .filter(n -> n.startsWith(STAMP_PREFIX) && !n.equals(RELEASE_STAMP))
+            .toList();
     for (String stamp : stamps) {
       if (!stamp.equals(ours) && !stamp.equals(former)) {
         throw new SetupException(

@@ -60,7 +60,22 @@ class DataFolderTest {
       assertThat(folder.resolve("owner-v1" + owner)).exists();
       opened.takeOver();
     }
-    assertThat(new FileDisk(folder).names()).containsExactly("lock", "owner-v2" + owner, "store");
+    assertThat(new FileDisk(folder).names())
+        .containsExactly("lock", "owner-release-0.9.0", "owner-v2" + owner, "store");
+  }
+
+  /** Releases 0.6.0 to 0.8.0 share one stamp, and refuse any other beside it, as this one does. */
+  @Test
+  void aFolderThatAReleaseHasWrittenInIsClosedToThoseBeforeIt() throws IOException {
+    try (DataFolder opened = DataFolder.open(folder, Hash.ZERO, KEY)) {
+      opened.takeOver();
+    }
+    DataFolder.open(folder, Hash.ZERO, KEY).close();
+
+    Files.move(folder.resolve("owner-release-0.9.0"), folder.resolve("owner-release-1.0.0"));
+
+    assertThatThrownBy(() -> DataFolder.open(folder, Hash.ZERO, KEY))
+        .hasMessageContaining("another release (see its file owner-release-1.0.0)");
   }
 
   @Test
