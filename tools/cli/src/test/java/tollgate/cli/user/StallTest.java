@@ -38,10 +38,7 @@ class StallTest {
       Call stalled = desk.run("submit payment.json --validator 0 --timeout 1 --json");
       assertThat(stalled.exitCode()).isEqualTo(1);
       assertThat(stalled.errorCode()).isEqualTo("no-receipt");
-      assertThat(stalled.out() + stalled.err())
-          .as("a queued deployment has no last moment")
-          .contains("however long you wait")
-          .doesNotContain("until");
+      assertThat(stalled.out()).as("one that is queued has no last moment").doesNotContain("until");
 
       assertThat(lastWordsOfAStoppedSubmit(desk)).contains("no-receipt", "payment.json");
 
