@@ -2,6 +2,7 @@ package tollgate.validator.feed;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -334,20 +335,26 @@ public final class Feed implements Ordering {
   }
 
   private void deliver(CheckedPage checked) {
-    FeedPage page = checked.page();
-    kept.append(page);
-    deliveredMicros = loop.nowMicros();
-    missedMicros = null;
+    List<FinalCut> later = new ArrayList<>();
+    Anchor reached = Objects.requireNonNull(tip);
     for (WholeCut cut : checked.cuts()) {
-      if (cut.cut().height() > tipHeight()) {
-        FinalCut next = cut.after(Objects.requireNonNull(tip)).orElse(null);
+      if (cut.cut().height() > reached.height()) {
+        FinalCut next = cut.after(reached).orElse(null);
         if (next == null) {
           onOtherBranch(checked);
           return;
         }
-        tip = next.anchor();
-        application.onFinal(next);
+        reached = next.anchor();
+        later.add(next);
       }
+    }
+    // Only now, since the log would keep another branch's cuts in the place of our own.
+    kept.append(checked.page());
+    deliveredMicros = loop.nowMicros();
+    missedMicros = null;
+    for (FinalCut next : later) {
+      tip = next.anchor();
+      application.onFinal(next);
     }
   }
 

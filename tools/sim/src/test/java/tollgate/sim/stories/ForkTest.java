@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,10 +31,14 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.protocol.Supply;
+import tollgate.sim.world.Follower;
 import tollgate.validator.Phase;
+import tollgate.validator.Settings;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.history.Retention;
 import tollgate.validator.pace.Errands;
 import tollgate.validator.peers.Message.CertificateReply;
 import tollgate.validator.peers.Message.CertificateRequest;
@@ -121,6 +126,37 @@ class ForkTest {
     SECOND_BRANCH.forEach(member -> assertThat(rig.at(member).vouchForDisk()).isTrue());
     ALL.forEach(rig::awaitReady);
     rig.deploy(0, rig.payment());
+  }
+
+  @Test
+  void anArchiveKeepsNoCutOfAnotherBranch() {
+    Settings whole = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
+    Follower other = new Follower(rig.cluster, 8, List.of(rig.member(0)), whole, false);
+    Follower archive = new Follower(rig.cluster, 9, List.of(rig.member(2), other), whole, false);
+    archive.setConduct(1, _ -> Optional.empty());
+    rig.world.runFor(SECOND);
+    archive.losePower();
+    rollBackAfter(12);
+    SECOND_BRANCH.forEach(rig::start);
+    archive.restart();
+    SECOND_BRANCH.forEach(rig::awaitReady);
+    rig.saved.clear();
+    rig.payFor(1);
+    rig.world.runFor(SECOND);
+    SECOND_BRANCH.forEach(rig::kill);
+    archive.setConduct(1, frame -> Optional.of(frame).filter(FeedPage::isFrame));
+    rig.await("it sees the fork", () -> archive.validator().phase() == Phase.FORKED);
+    rig.<Boolean>result(done -> archive.validator().stop(() -> done.accept(true)));
+
+    other.losePower();
+    archive.disk().delete("fork-evidence.txt");
+    archive.restart();
+    SECOND_BRANCH.forEach(rig::start);
+    SECOND_BRANCH.forEach(rig::awaitReady);
+    rig.payFor(3);
+    Follower auditor = new Follower(rig.cluster, 10, List.of(archive), Rig.SETTINGS, true);
+    rig.await("an auditor replays it", auditor::isReady);
+    rig.assertHasAllSaved(auditor);
   }
 
   @Test
