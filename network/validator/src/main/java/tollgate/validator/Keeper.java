@@ -81,7 +81,7 @@ final class Keeper {
     history.ration().shareAmong(others.census().size());
     backfill.moveTo(others);
     snapshots.moveTo(others);
-    server = new HistoryServer(history, others, backfill::lackAt);
+    server = new HistoryServer(history, others, backfill::lackAt, backfill::hops);
     oldCertificates = new OldCertificates(loop, history, others, onOldCertificate);
   }
 

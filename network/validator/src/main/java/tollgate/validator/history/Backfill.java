@@ -148,6 +148,11 @@ public final class Backfill {
     return isDone() || history.isSettled(height) ? Lack.SETTLED : Lack.SEEKING;
   }
 
+  /** What goes with that, if it is seeking: see {@link Denial}. */
+  public int hops() {
+    return sought().map(span -> denialsByTop.get(span.low() - 1)).map(Denials::hops).orElse(0);
+  }
+
   /** Whether history is as long as the retention asks for, or as peers can make it. */
   public boolean isDone() {
     return !history.span().isEmpty() && sought().isEmpty();
@@ -230,7 +235,7 @@ public final class Backfill {
         && CheckedBatch.isProvableAlone(denial.under(), peers.committee())) {
       denials.onLead(peer, denial.under());
     } else {
-      denials.onLack(peer, denial.lack());
+      denials.onLack(peer, denial.lack(), denial.hops());
     }
   }
 
@@ -328,7 +333,7 @@ public final class Backfill {
 
   private Denials denialsOf(long top) {
     return denialsByTop.computeIfAbsent(
-        top, _ -> new Denials(peers.census(), patience.needsAll(top)));
+        top, _ -> new Denials(peers.census(), peers.isMember(), patience.needsAll(top)));
   }
 
   /** What is said to a probe reopens nothing. */

@@ -2,6 +2,8 @@ package tollgate.validator.history;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +15,10 @@ import tollgate.validator.peers.Census;
  * it or the denials are <i>complete</i>: all have denied it in one round, or a quorum lacks it,
  * more have pruned it than can lie, and no linked peer is left to ask. An archive may be the only
  * one to have what they have pruned, so another archive waits for all.
+ *
+ * <p>Members all ask each other, so one that seeks the height will find no more than we do. But a
+ * follower's source has sources of its own. Its word that it seeks is "not yet", and denies nothing
+ * unless it turns out to wait in a circle.
  */
 final class Denials {
   /** Once the height counts as pruned, a peer that fails so often is passed over. */
@@ -21,6 +27,7 @@ final class Denials {
   private static final int DOUBLINGS_MAX = 4;
 
   private final Census census;
+  private final boolean isMember;
   private final boolean needsAll;
   private final BitSet settled = new BitSet();
   private final BitSet denied = new BitSet();
@@ -28,31 +35,47 @@ final class Denials {
   private final BitSet askedLeavers = new BitSet();
   private final BitSet denyingLeavers = new BitSet();
   private final NavigableMap<Integer, Long> leads = new TreeMap<>();
+
+  /** Of those whose last word was a lack. One that has settled counts as the most. */
+  private final Map<Integer, Integer> hopsByPeer = new HashMap<>();
+
   private final int[] failures;
   private final int[] lateAnswers;
   private int overruns;
 
-  Denials(Census census, boolean needsAll) {
+  Denials(Census census, boolean isMember, boolean needsAll) {
+    this.isMember = isMember;
     this.census = census;
     this.needsAll = needsAll;
     this.failures = new int[census.size()];
     this.lateAnswers = new int[census.size()];
   }
 
-  void onLack(int peer, Lack lack) {
-    if (lack == Lack.BEHIND) {
+  void onLack(int peer, Lack lack, int hops) {
+    if (lack == Lack.BEHIND || (lack == Lack.SEEKING && !isMember && hops < Denial.HOPS_MAX)) {
       onFailure(peer);
-      return;
+    } else {
+      asked.set(peer);
+      denied.set(peer);
+      settled.set(peer, lack == Lack.SETTLED);
     }
-    asked.set(peer);
-    denied.set(peer);
-    settled.set(peer, lack == Lack.SETTLED);
+    if (lack != Lack.BEHIND) {
+      hopsByPeer.put(peer, lack == Lack.SETTLED ? Denial.HOPS_MAX : hops);
+    }
+  }
+
+  /** Our own: none while any source has yet to say that it lacks the height. */
+  int hops() {
+    return isMember || hopsByPeer.isEmpty() || hopsByPeer.size() < census.size() - 1
+        ? 0
+        : Math.min(Denial.HOPS_MAX, 1 + Collections.min(hopsByPeer.values()));
   }
 
   /** It was silent, or lied. */
   void onFailure(int peer) {
     asked.set(peer);
     failures[peer]++;
+    hopsByPeer.remove(peer);
   }
 
   /** It was still sending when its turn ended. That is no failure, since it may only be slow. */

@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import tollgate.codec.Bytes;
@@ -25,9 +26,11 @@ public final class HistoryServer {
   private final Shelf shelf;
   private final Peers peers;
   private final LongFunction<Lack> lackAt;
+  private final IntSupplier hops;
 
-  /** {@code lackAt} says why we would lack a height. */
-  public HistoryServer(History history, Peers peers, LongFunction<Lack> lackAt) {
+  /** {@code lackAt} says why we would lack a height. For {@code hops}, see {@link Denial}. */
+  public HistoryServer(History history, Peers peers, LongFunction<Lack> lackAt, IntSupplier hops) {
+    this.hops = hops;
     this.lackAt = lackAt;
     this.shelf = history.shelf();
     this.peers = peers;
@@ -46,8 +49,11 @@ public final class HistoryServer {
     long top = request.top();
     int offset = request.offset();
     Lack lack = lackAt.apply(top);
+    int hopsNow = hops.getAsInt();
     return attempting(
-        () -> Optional.of(shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack)));
+        () ->
+            Optional.of(
+                shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack, hopsNow)));
   }
 
   /** The same. */
@@ -59,7 +65,7 @@ public final class HistoryServer {
     return () -> History.attempt(reply).flatMap(message -> message);
   }
 
-  private Message denial(long top, int offset, Lack lack) {
+  private Message denial(long top, int offset, Lack lack, int hopsNow) {
     long under =
         shelf.coverage().spans().reversed().stream()
             .filter(span -> span.high() < top)
@@ -67,7 +73,7 @@ public final class HistoryServer {
             .findFirst()
             .map(Span::high)
             .orElse(0L);
-    return new Message.HistorySlice(top, offset, 0, new Denial(lack, under).toBytes());
+    return new Message.HistorySlice(top, offset, 0, new Denial(lack, hopsNow, under).toBytes());
   }
 
   private Message slice(long top, int offset) {

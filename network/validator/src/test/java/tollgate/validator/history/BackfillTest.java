@@ -772,7 +772,7 @@ class BackfillTest {
     Host host = new Host(loop, links.networkOf(member), disks.getLast(), world.random());
     Peers peers = new Peers(host, Records.COMMITTEE, member);
     History history = new History(host, retention);
-    HistoryServer server = new HistoryServer(history, peers, _ -> lack);
+    HistoryServer server = new HistoryServer(history, peers, _ -> lack, () -> 0);
     Backfill backfill = new Backfill(host, history, peers, new Metrics());
     start.accept(history);
     histories.add(history);

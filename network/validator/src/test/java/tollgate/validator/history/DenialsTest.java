@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.crypto.FakeSignatures;
@@ -18,10 +19,29 @@ class DenialsTest {
     Denials denials =
         new Denials(
             Census.of(FakeSignatures.committee(Records.COMMITTEE.domain(), 7, List.of("here"))),
-            false);
+            /* isMember= */ true,
+            /* needsAll= */ false);
     List<Integer> linked = IntStream.rangeClosed(1, settled + seeking).boxed().toList();
-    linked.forEach(peer -> denials.onLack(peer, peer <= settled ? Lack.SETTLED : Lack.SEEKING));
+    linked.forEach(peer -> denials.onLack(peer, peer <= settled ? Lack.SETTLED : Lack.SEEKING, 0));
 
     assertThat(denials.areComplete(linked)).isEqualTo(isGivenUp);
+  }
+
+  /** Each follower asks the one before. The first asks a member that seeks, or else the last. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "5, false", "2, true", "3, true", "9, true"})
+  void followersWaitForASourceThatSeeksUnlessTheyWaitInACircle(int count, boolean isCircle) {
+    List<Denials> chain =
+        Stream.generate(() -> new Denials(new Census(2, 0, 2), false, false)).limit(count).toList();
+    for (int round = 0; round < 20; round++) {
+      for (int i = count - 1; i >= 0; i--) {
+        int hops = i > 0 || isCircle ? chain.get(Math.floorMod(i - 1, count)).hops() : 0;
+        Denial heard = Denial.of(new Denial(Lack.SEEKING, hops, 0).toBytes());
+        chain.get(i).beginRound();
+        chain.get(i).onLack(0, heard.lack(), heard.hops());
+      }
+    }
+
+    assertThat(chain).allMatch(it -> it.areComplete(List.of(0)) == isCircle);
   }
 }
