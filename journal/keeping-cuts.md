@@ -21,4 +21,5 @@
 - While files change hands between epochs, a cut that cannot be read is not gone. The copy waits.
 - One damaged cut spoils a batch, so a failed batch is tried again as a single cut.
 
-**Tests of holds and gaps** need sources that have lost their cuts. 21 of them failed once validators kept them, and others would have passed without testing anything. Their validators now run with `Retention.withoutCuts()`, which behaves as a nearly short disk does. No assertion changed, but a model that reviewed it found the coverage narrower: only two stories of gaps and short disks use the default.
+**Tests of holds and gaps** need sources that have lost their cuts. 21 of them failed once validators kept them, and others would have passed without testing anything. Their validators now run with `Retention.withoutCuts()`, which behaves as a nearly short disk does. No assertion changed, but a model that reviewed it found the coverage narrower: only two stories of gaps and short disks used the default.
+Since 0.9.0 each also runs without that setting. Stories of gaps then lose their cuts to nearly short disks. Those would end a hold, so stories of holds keep receipts for only 20 s instead.

@@ -15,6 +15,7 @@ public final class MemoryDisk implements Disk {
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> syncedNames = new TreeMap<>();
   private boolean isFull;
+  private long ballastBytes;
   private int openCount;
   private long capacityBytes = Long.MAX_VALUE;
 
@@ -61,7 +62,12 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public long sizeBytes() {
-    return files.values().stream().mapToLong(MemoryFile::size).sum();
+    return ballastBytes + files.values().stream().mapToLong(MemoryFile::size).sum();
+  }
+
+  /** Counts so much more among its files, to act as a large disk with no memory spent. */
+  public void setBallastBytes(long ballastBytes) {
+    this.ballastBytes = ballastBytes;
   }
 
   /** While the disk is full, appends fail. */

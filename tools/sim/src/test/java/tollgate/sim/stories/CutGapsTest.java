@@ -5,6 +5,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.sim.faults.SourceLie;
@@ -16,10 +17,16 @@ import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
 
 /** Followers that want cuts which no validator has any more. */
+@ParameterizedClass
+@EnumSource
 class CutGapsTest {
   private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
 
-  private final Rig rig = new Rig(38, 4, Rig.FORGETFUL);
+  private final Rig rig;
+
+  CutGapsTest(Rig.Loss loss) {
+    rig = loss.rig(38);
+  }
 
   @Test
   void anArchiveShowsItsGapAndFillsItFromTwoThatEachHaveAPart() {

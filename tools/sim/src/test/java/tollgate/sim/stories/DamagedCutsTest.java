@@ -6,7 +6,9 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.Disk;
 import tollgate.sim.faults.SourceLie;
@@ -16,15 +18,22 @@ import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 
 /** An archive's oldest file of cuts goes bad, when no validator has those any more. */
+@ParameterizedClass
+@EnumSource
 class DamagedCutsTest {
   private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
   private static final int IN_FIRST_CHUNK = 20;
   private static final int TWIN = 1;
 
-  private final Rig rig = new Rig(381, 4, Rig.FORGETFUL);
-  private final Follower twin = new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
-  private final Follower archive =
-      new Follower(rig.cluster, 8, List.of(rig.member(0), twin), ARCHIVE, false);
+  private final Rig rig;
+  private final Follower twin;
+  private final Follower archive;
+
+  DamagedCutsTest(Rig.Loss loss) {
+    rig = loss.rig(381);
+    twin = new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
+    archive = new Follower(rig.cluster, 8, List.of(rig.member(0), twin), ARCHIVE, false);
+  }
 
   @BeforeEach
   void outliveTheValidatorsCuts() {

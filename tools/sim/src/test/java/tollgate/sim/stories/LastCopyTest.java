@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.Disk;
 import tollgate.kernel.Tariff;
 import tollgate.sim.world.Follower;
+import tollgate.sim.world.Member;
 import tollgate.state.Rulebook;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
@@ -23,15 +26,23 @@ import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 
 /** An archive has what the validators have pruned, and must not lose it or be let go too soon. */
+@ParameterizedClass
+@EnumSource
 class LastCopyTest {
   private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
   private static final int SECTOR_BYTES = 512;
   private static final String CUTS = "feed-v1-0000000000000001.open";
   private static final String RECEIPTS = "history-v1-0000000000000000.open";
 
-  private final Rig rig = new Rig(491, 4, Rig.FORGETFUL);
-  private final Follower archive =
-      new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
+  private final Rig.Loss loss;
+  private final Rig rig;
+  private final Follower archive;
+
+  LastCopyTest(Rig.Loss loss) {
+    this.loss = loss;
+    rig = loss.rig(491);
+    archive = new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
+  }
 
   @Test
   void aLateArchiveGetsEveryCutWhoseReceiptsAreKept() {
@@ -91,7 +102,11 @@ class LastCopyTest {
 
   @Test
   void timeInWhichTheValidatorsWereDownDoesNotAgeTheirCuts() {
-    Rig usual = new Rig(492, 4, Rig.forgetful(Settings.STANDARD));
+    Rig usual =
+        new Rig(
+            492,
+            4,
+            loss == Rig.Loss.AS_USUAL ? Settings.STANDARD : Rig.forgetful(Settings.STANDARD));
     Follower away =
         new Follower(
             usual.cluster,
@@ -192,6 +207,7 @@ class LastCopyTest {
 
   @Test
   void aListedArchiveThatWasAwayStillGetsEveryCut() {
+    letSourcesHold();
     archive.beListed();
     rig.payFor(3);
     archive.losePower();
@@ -204,6 +220,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneWhoseSourcesRestartedMeanwhile() {
+    letSourcesHold();
     archive.beListed();
     rig.payFor(3);
     archive.losePower();
@@ -218,6 +235,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneWhileAnotherListedArchiveKeptUp() {
+    letSourcesHold();
     new Follower(rig.cluster, 8, rig.cluster.members(), ARCHIVE, false).beListed();
     archive.beListed();
     rig.payFor(3);
@@ -231,6 +249,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneThatReachesThePresentBeforeItFillsItsGap() {
+    letSourcesHold();
     archive.beListed();
     rig.payFor(3);
     archive.losePower();
@@ -266,6 +285,7 @@ class LastCopyTest {
 
   @Test
   void aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts() {
+    letSourcesHold();
     archive.beListed();
     rig.payFor(3);
     restart(archive);
@@ -280,6 +300,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneThatNoValidatorLists() {
+    letSourcesHold();
     rig.payFor(3);
     archive.losePower();
     outlastTheValidatorsMemory(rig);
@@ -291,6 +312,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneWhoseFolderWasCopiedToAnotherThatKeptUp() {
+    letSourcesHold();
     Follower copy = new Follower(rig.cluster, 8, rig.cluster.members(), ARCHIVE, false);
     archive.beListed();
     copy.beListed();
@@ -329,7 +351,7 @@ class LastCopyTest {
   @ParameterizedTest
   @ValueSource(ints = {170, 195})
   void soDoesOneThatLostPowerInAQuietSpell(int quietSeconds) {
-    Rig usual = new Rig(495, 1, Rig.forgetful(Settings.STANDARD));
+    Rig usual = new Rig(495, 1, loss.unlessHeld(Settings.STANDARD));
     Settings settings = Settings.STANDARD.withRetention(Retention.ARCHIVE);
     Follower away = new Follower(usual.cluster, 7, usual.cluster.members(), settings, false);
     usual.payFor(1);
@@ -346,6 +368,7 @@ class LastCopyTest {
 
   @Test
   void soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot() {
+    letSourcesHold();
     archive.wipe();
     Follower lone = new Follower(rig.cluster, 8, List.of(rig.member(0)), ARCHIVE, false);
     rig.payFor(3);
@@ -363,19 +386,23 @@ class LastCopyTest {
 
     restart(lone);
 
-    assertThat(status(lone).cutGaps()).hasSize(2).allMatch(it -> it.fromHeight() > held);
+    // Usual peers still serve the cuts that the source missed.
+    assertThat(status(lone).cutGaps())
+        .hasSize(loss == Rig.Loss.AS_USUAL ? 0 : 2)
+        .allMatch(it -> it.fromHeight() > held);
   }
 
   @Test
   void anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut() {
     Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
-    Rig old = new Rig(493, 4, Rig.FORGETFUL.withRulebook(Rulebook.of(both.first())));
+    Rig old =
+        new Rig(493, 4, loss.unlessHeld(Rig.SETTINGS).withRulebook(Rulebook.of(both.first())));
     Follower late =
         new Follower(old.cluster, 7, old.cluster.members(), ARCHIVE.withRulebook(both), false);
     late.forgoHolds();
     old.payFor(2);
     for (int each : old.members().toArray()) {
-      old.member(each).install(Rig.FORGETFUL.withRulebook(both));
+      old.member(each).install(loss.unlessHeld(Rig.SETTINGS).withRulebook(both));
       old.awaitReady(each);
     }
     old.await("the switch", () -> status(late).rules().inForce() > 6);
@@ -387,6 +414,16 @@ class LastCopyTest {
     old.world.runFor(3 * SECOND);
 
     assertThat(status(late).cutGaps()).isEmpty();
+  }
+
+  private void letSourcesHold() {
+    if (loss == Rig.Loss.AS_USUAL) {
+      for (Member member : rig.cluster.members()) {
+        member.disk().setCapacityBytes(Long.MAX_VALUE);
+        member.restartWith(loss.unlessHeld(Rig.SETTINGS));
+        rig.awaitReady(member.index());
+      }
+    }
   }
 
   private static void outlastTheValidatorsMemory(Rig rig) {

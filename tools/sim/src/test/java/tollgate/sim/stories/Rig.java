@@ -29,6 +29,7 @@ import tollgate.validator.Trail;
 import tollgate.validator.Validator;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.door.Admission;
+import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Message;
 
@@ -78,6 +79,34 @@ final class Rig {
     world = cluster.world();
     committee = cluster.committee();
     members().forEach(this::awaitReady);
+  }
+
+  /** How validators come to lack their old cuts. */
+  enum Loss {
+    /** By a setting that only tests have. They keep those that an archive holds. */
+    FORGETTING,
+    /** As real ones do: on disks that are nearly short, or else together with their receipts. */
+    AS_USUAL;
+
+    /** For stories of holds, which a nearly short disk would end. */
+    Settings unlessHeld(Settings settings) {
+      return this == FORGETTING
+          ? forgetful(settings)
+          : settings.withRetention(new Retention(20_000, 64 << 10));
+    }
+
+    Rig rig(long seed) {
+      if (this == FORGETTING) {
+        return new Rig(seed, 4, FORGETFUL);
+      }
+      Rig rig = new Rig(seed);
+      for (Member member : rig.cluster.members()) {
+        // The reserve is then at its most, and the mark at 2 GiB.
+        member.disk().setBallastBytes(4L << 30);
+        member.disk().setCapacityBytes((6L << 30) + (200 << 20));
+      }
+      return rig;
+    }
   }
 
   static Settings forgetful(Settings settings) {
