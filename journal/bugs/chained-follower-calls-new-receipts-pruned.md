@@ -2,10 +2,10 @@
 
 - Ids: `chained-follower-calls-new-receipts-pruned`
 - Status: fixed in 0.9.0
-- Found by: a model tester, on 0.8.0
+- Found by: a model tester's lead, on 0.8.0
 - Test: [`ChainedFollowersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChainedFollowersTest.java), [`DenialsTest.followersWaitForASourceThatSeeksUnlessTheyWaitInACircle`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java)
 
-**Seen.** Two followers in a row were paused under load, and both skipped ahead. The second then answered `pruned` for a height that the first was still fetching.
+**Seen.** In the simulator, followers in a row gave up receipts that the first of them was still fetching, and called themselves ready. They would then answer `pruned`. It has not been shown on real processes.
 
 **Cause.** "I am seeking it too" counted as a denial. Among members that is sound, since all ask each other, and it is needed, since all may seek at once. But a follower's source has sources of its own.
 
