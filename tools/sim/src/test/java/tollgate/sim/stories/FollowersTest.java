@@ -176,12 +176,12 @@ class FollowersTest {
 
   @Test
   void oneFollowsASwitchOfRules() {
-    Rulebook both = Rulebook.from(5, Tariff.DEVELOPMENT);
+    Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
     Rig old = new Rig(38, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
     Settings upgraded = Rig.SETTINGS.withRulebook(both);
     Follower follower = new Follower(old.cluster, 8, old.cluster.members(), upgraded, true);
     old.payFor(2);
-    assertThat(follower.validator().status().rules().inForce()).isEqualTo(5);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(6);
 
     old.cluster.members().forEach(member -> member.install(upgraded));
     old.members().forEach(old::awaitReady);
