@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -49,11 +50,17 @@ final class BackgroundPriority {
     lower(() -> List.of(CALLING_THREAD), NICENESS);
   }
 
-  private static void lower(Callable<List<Integer>> threads, int niceness) {
+  static void lower(Callable<List<Integer>> threads, int niceness) {
     try {
       for (int thread : threads.call()) {
-        // The only refusal is to raise it, for a process that was started even lower.
-        int _ = (int) setpriority().invokeExact(PRIO_PROCESS, thread, niceness);
+        // A process may have been started even lower, and root would be allowed to raise it.
+        if ((int) function("getpriority", JAVA_INT, JAVA_INT).invokeExact(PRIO_PROCESS, thread)
+            < niceness) {
+          int _ =
+              (int)
+                  function("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
+                      .invokeExact(PRIO_PROCESS, thread, niceness);
+        }
       }
     } catch (Throwable e) {
       LOG.log(Level.WARNING, "the compiler keeps its priority, so warming up is slower: " + e);
@@ -82,10 +89,9 @@ final class BackgroundPriority {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle setpriority() {
+  private static MethodHandle function(String name, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow("setpriority"),
-        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class BackgroundPriorityTest {
@@ -23,6 +25,21 @@ class BackgroundPriorityTest {
 
     assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(BackgroundPriority.COMPILERS_NICENESS);
     assertThat(nicenessOf(Path.of("/proc/thread-self"))).isEqualTo(own);
+  }
+
+  /** Only root could raise it. */
+  @Test
+  void aThreadThatIsAlreadyLowerStaysSo() throws Exception {
+    var niceness =
+        new FutureTask<>(
+            () -> {
+              BackgroundPriority.lower(() -> List.of(0), 19);
+              BackgroundPriority.lowerOwn();
+              return nicenessOf(Path.of("/proc/thread-self"));
+            });
+    Thread.ofPlatform().start(niceness);
+
+    assertThat(niceness.get()).isEqualTo(19);
   }
 
   static int nicenessOf(Path thread) throws IOException {
