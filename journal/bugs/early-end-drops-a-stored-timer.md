@@ -1,9 +1,9 @@
 # An early end dropped a stored service's timer, and its `else` with it
 
 - Ids: none
-- Status: fixed
+- Status: open
 - Found by: a model tester, trying other inputs of [a fixed kind](late-timer-loses-its-else.md)
-- Test: [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java)
+- Test: [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail
 
 **Seen.** A payroll that 0.7.0 built paid 10 a period, and the rest in its timer's `else`. A call moved its end before the next period, and the worker got 10 of 50.
 
@@ -26,3 +26,8 @@ A timer now keeps its place in the code, its caller and the locals that its `els
 **Where the locals are gone,** because the timer was set before the switch or they are a stack or too large, the `else` cannot run. The timer gets its turn, so a chain pays one more period before it takes its `else`. If that `else` would only have emitted an event, the timer is dropped as before: no money moves for the sake of an event.
 
 **Changed test.** `ServiceEndTest.anElseThatRenewsTheServiceCanSetATimer` counted on the drop of its chain's last timer. It now allows that timer's `else` at the end, and still none before.
+
+**Still open.** This was filed as fixed, but both exceptions above pay the wrong amount. Under the newest rules, a timer from before rules 8 that two places could have set pays 10 of 50. One whose service was upgraded pays nothing, and an `else` that only emits is lost.
+A chain whose `else` uses a local of 300 bytes pays one more period after it is cancelled, even if its timer is new. With 30 bytes it does not.
+
+**To try.** For new timers, charge a deposit for all the locals and keep them. For stored ones no rule is known, but a receipt could say that a timer was dropped.

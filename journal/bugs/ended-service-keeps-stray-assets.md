@@ -1,9 +1,9 @@
 # An ended service kept stray assets
 
 - Ids: `ended-service-keeps-stray-assets`
-- Status: fixed
+- Status: open
 - Found by: a model, reading the promises
-- Test: [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it
+- Test: [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail
 
 **Seen.** A service that named only tokens was paid 700 dollars, and ended. Its heir got none. `estate` could fetch them, but needed the id and the height of a receipt that validators prune.
 
@@ -18,3 +18,7 @@ An account that cannot close stays: the heir or the service is frozen, or its de
 **Money that comes home later.** A tester had another service hold 700 tokens in the ended one's name. They came home after it had gone, and stayed. Now such an estate is listed in `OpenEstates`, and any change to one of its accounts, by a service or by plain code, gives that account a turn. Polling would have cost unpaid turns for as long as a stranger liked. The heir's purse [opens with no deposit](heirs-purse-goes-between-parts.md). An heir that has ended is passed over for its own heir. `EstatesTest` holds this.
 
 **What remains.** A new payment to an estate that is no longer listed waits for `estate(address, heir)`. Noticing it would cost every new purse a lookup.
+
+So does what a frozen heir could not get, since a thaw wakes nothing. Neither is lost, but no one is told to fetch it, so this is open again.
+
+**To try.** When a purse or an account opens, look its address up in a filter of estates. Let a frozen account's deposit pay for an index from its heir.

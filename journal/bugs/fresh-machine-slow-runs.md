@@ -1,7 +1,7 @@
 # Two one-core runs on a fresh machine had p99s of 17 and 18 s
 
 - Ids: K49
-- Status: unexplained
+- Status: open, and unexplained
 - Found by: a model, reading the records of 0.6.0
 - Test: none, since it was not reproduced
 

@@ -1,7 +1,7 @@
 # A start at full size in 1 GiB once took over two minutes, or hung
 
 - Ids: K48
-- Status: unexplained
+- Status: open, and unexplained
 - Found by: a model, reading the records of 0.6.0
 - Test: none, since no hang was seen
 

@@ -3,7 +3,7 @@
 - Ids: none
 - Status: open
 - Found by: [runs on 300 validators](../full-load-faults-on-real-machines.md)
-- Test: [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass
+- Test: [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told
 - Meanwhile: keep cores to spare, and replace machines that show `catching-up` under the usual load
 
 **Seen.** 99 of 300 were killed at 10,000 a second, on noisy hosts. No receipt came for 19 s, and then the network carried about 3,000 a second until they were back.

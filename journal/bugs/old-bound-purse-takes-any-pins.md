@@ -3,7 +3,7 @@
 - Ids: none
 - Status: no fix
 - Found by: a model tester
-- Test: [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out
+- Test: [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out. [`OldCodeTest.theKeyOfABoundPurseCannotPayAServiceOfItsOwn`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) is expected to fail: the key pays all 900 to a service of its own
 - Exposed: purses from `--only-program` or `#P` of release 0.7.0 or earlier, if the program has an import
 - Meanwhile: [empty it](../../CHANGELOG.md#upgrading-clients-and-scripts), or replace its key
 

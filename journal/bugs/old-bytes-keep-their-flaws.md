@@ -3,7 +3,7 @@
 - Ids: N3, N4, N5, K2
 - Status: open
 - Found by: a model, from the list of known bugs
-- Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail
+- Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java)
 - Exposed: contracts deployed from an earlier release's bytes
 - Meanwhile: run `tollgate name`: if it warns, close the contract and deploy it again
 
@@ -26,3 +26,6 @@ Making a second look-up, or a passing call, wait for every entry in hand lets tw
 **Kept open,** since a model reader found that a fix is not ruled out. Waiting was weighed and not built.
 
 **Done in 0.8.0.** Neither library co-signs a deployment that was written elsewhere until it has passed the checks of a new one (`DraftTest.norIsItCoSigned`, `signing.test.ts`).
+
+**The same holds for 0.7.0's contracts.** [A split's `else ()`](empty-else-waives-a-price.md) still sells for 99 what costs 100. [A total](turnover-overflows.md) that a stranger has driven up still overflows a product, and the seller gets none of the pot.
+Those two tests build such sources with today's compiler, with its checks off, and deploy them under rules 7.

@@ -1,7 +1,7 @@
 # A soak left 135,248 unserved, and history's catalogs kept growing
 
 - Ids: K50
-- Status: unexplained
+- Status: open, and unexplained
 - Found by: a model, reading the records of 0.6.0
 - Test: none, since no fault of a validator was seen
 

@@ -1,7 +1,7 @@
 # At 8,000 services a second on one core, two of six runs fell behind, and none of 0.6.0's
 
 - Ids: none
-- Status: unexplained
+- Status: open, and unexplained
 - Found by: a model developer, [timing the release](../cost-of-0.7.0.md#near-the-limit)
 - Test: none in the suite, since it depends on the machine. Repeat `tools/stages --rate 8000 --seconds 60 --contracts services`
 - Meanwhile: keep more than a fifth of the core to spare

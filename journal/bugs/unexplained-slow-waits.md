@@ -1,9 +1,9 @@
 # Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade
 
 - Ids: N60, N61, K51
-- Status: unexplained
+- Status: open, and unexplained
 - Found by: a model developer, on real validators
-- Test: [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java)
+- Test: [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java). None is expected to fail, since the waits were not reproduced
 - Exposed: networks under load, while many validators return
 - Meanwhile: nothing is lost; clients wait or send again
 

@@ -3,7 +3,7 @@
 - Ids: N57, K47
 - Status: open
 - Found by: a model, from the list of known bugs
-- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
+- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.twoSplitsThatATestCovers`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java)
 - Exposed: authors of such recursions
 - Meanwhile: run them in a funding slot
 
@@ -17,3 +17,12 @@
 Our guess about versions was wrong: an answer's toll could always depend on its size, but the search did not count answers as part of a cycle. Its last tactic, `ANSWERS`, does. A loop whose helper shortens a list, or counts down, now proves. No earlier proof changes.
 
 **What failed.** Quicksort has no bound with that tactic, even with products of sizes. The toll of its partition would have to grow with the square of a sum of three lengths, and hold as items move between them.
+
+**Wider in 0.8.0.** Four rules that stop losses also refuse sound programs. Each has a test.
+
+| Refused | By | Write instead |
+|---|---|---|
+| A split in a loop with `else ()`, though a test before the loop covers it | [The rule for splits](empty-else-waives-a-price.md) | `else abort` |
+| A timer's `else` that pays, in a service whose end can only move later | [The rule for timers](../timers-and-the-end.md) | That work in `on end` |
+| A total that equals its pot, but lies in another message | [The rule for totals](../totals-follow-their-pots.md) | Both in one message |
+| A long loop that sends on a computed name, though no one listens | [The merge](deadline-beats-a-call-on-an-open-name.md) | The send first, or the loop in several deployments |

@@ -1,9 +1,9 @@
 # A wait for room lets several calls find one entry missing
 
 - Ids: `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice`
-- Status: fixed
+- Status: open
 - Found by: two model testers
-- Test: [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java)
+- Test: [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail
 
 **How it showed.** A club paid a bonus in the `else` of `until now()`, where it also wrote the member's entry. Once a stranger had got room rationed, three calls got three bonuses.
 
@@ -28,3 +28,6 @@ And a timer that sent an empty entry was not rehearsed, once timers had been exc
 **Cost.** While room is rationed, each call to another deployment is evaluated twice, for up to 32,768 ticks.
 
 **What remains.** A call can still be parted [where a rehearsal ends](strangers-hold-a-contract.md), if rationing begins in the middle of it, or once it has held others up for 10 s. [An `until now()` then waits for it](old-calls-cut-in.md).
+
+**Still open.** The manual's other test for a missing entry does not wait. A club that sends an empty entry, and works for 3,000 turns before it writes the real one, pays three bonuses for three calls while room is rationed. With 5 turns it pays one.
+No test shows rationing that begins in the middle of a call.

@@ -117,7 +117,7 @@ class NetworkFileTest {
     assertThat(NetworkFile.read(file).handovers()).hasSameSizeAs(all);
   }
 
-  private static List<Lineup.Seat> seats(int count, String peer, String api) {
+  static List<Lineup.Seat> seats(int count, String peer, String api) {
     return IntStream.range(0, count)
         .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
         .map(key -> new Lineup.Seat(key.toMember("local"), peer, api))

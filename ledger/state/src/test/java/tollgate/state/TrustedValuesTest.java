@@ -1,0 +1,67 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.kernel.Data;
+import tollgate.machine.Budget;
+import tollgate.protocol.Admitted;
+import tollgate.prover.Inspection;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.state.CheckedCut.Entry;
+
+/** A prize that passes the checks of {@code deploy} reaches its winner. */
+class TrustedValuesTest {
+  private static final String BUG = "journal/bugs/prover-trusts-arguments-and-counters.md";
+  private static final String PRIZE =
+      """
+      param n: Int, lots: List, winner: Address
+      new claim, state in {
+        publish claim | state!(draw(payer, 500)) |
+        contract claim() = { for (@pot <- state) { %s | deposit(pot, winner) } }
+      }""";
+  private static final String PICKS =
+      "if (lots.length() > 0) { emit(lots.nth(n % lots.length())) }";
+  private static final String DIVIDES = "if (n < 10) { emit(100 / n) }";
+
+  @Test
+  void withOrdinaryArguments() {
+    assertThat(List.of(outcome(PICKS, 3), outcome(DIVIDES, 3))).containsOnly("paid");
+  }
+
+  @Test
+  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+  void withANegativeIndex() {
+    assertThat(outcome(PICKS, -3)).isIn("paid", "refused");
+  }
+
+  @Test
+  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
+  void withADivisorOfNothingBehindATest() {
+    assertThat(outcome(DIVIDES, 0)).isIn("paid", "refused");
+  }
+
+  private static String outcome(String onClaim, long n) {
+    if (!(Prover.prove(PRIZE.formatted(onClaim)) instanceof Proof proof)) {
+      return "refused";
+    }
+    Exchange exchange = new Exchange(Budget.DEFAULT);
+    Data lots = new Data.ListOf(List.of(new Data.Int(5), new Data.Int(7)));
+    List<Data> arguments = List.of(new Data.Int(n), lots, Exchange.address(Exchange.wallet(3)));
+    Entry prize = exchange.deploy(0, proof.program(), it -> it.arguments(arguments));
+    var call = Admitted.check(prize.authorized(), prize.attached()).orThrow().call();
+    if (Inspection.objectionToArguments(call.instance(), () -> 1L << 40, exchange.nowMs)
+        .isPresent()) {
+      return "refused";
+    }
+    exchange.cut(prize);
+    Entry claim = exchange.callOf(1, "import claim\nclaim!()", prize, "claim");
+    exchange.cut(claim);
+    return exchange.money(3) == Exchange.MONEY + 500
+        ? "paid"
+        : "unpaid: " + Exchange.faults(exchange.answer(claim));
+  }
+}
