@@ -60,7 +60,7 @@ final class AccountCommand {
       List<PublicKey> next = owners.keys();
 
       try (Target target = signing.sending.open()) {
-        Signing.Party party = signing.gatherAsOwners(from);
+        Party party = signing.gatherAsOwners(from);
         Signatory account = party.keys().getFirst();
         // Offline, the file's word is safe: a change of another version cannot run.
         boolean isOnline = signing.out == null || keepsLimited || target.isInReach();

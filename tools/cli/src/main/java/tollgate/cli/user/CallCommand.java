@@ -56,7 +56,7 @@ final class CallCommand implements Action {
   public int run(Console console) throws IOException {
     Name name = published.name();
     try (Target target = signing.sending.open()) {
-      Signing.Party party = signing.gatherWithWallet(from);
+      Party party = signing.gatherWithWallet(from);
       Published found = target.session().published(name);
       published.requirePin(found.deployment());
       Signature wanted =

@@ -48,7 +48,7 @@ final class DeployCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     try (Target target = signing.sending.open()) {
-      Signing.Party party = signing.gather(purses);
+      Party party = signing.gather(purses);
       BuiltProgram built = linking.load(file, target, party.caller());
       Draft draft = signing.draft(built.program(), party);
       linking.addTo(draft, built, target, party.caller(), signing.recipients);

@@ -35,7 +35,7 @@ abstract class OwnersChange implements Action {
   @Override
   public int run(Console console) throws IOException {
     try (Target target = signing.sending.open()) {
-      Signing.Party owners = signing.gatherAsOwners(from);
+      Party owners = signing.gatherAsOwners(from);
       PublicKey name = owners.keys().getFirst().name();
       Owners next = next(new Ownership(target).of(name).orElse(Owners.first(name)), target);
       Signatory successor = new Signatory(next, List.of());

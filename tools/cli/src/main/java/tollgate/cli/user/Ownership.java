@@ -58,15 +58,14 @@ final class Ownership {
 
   /**
    * An account file's keys as the network lists them now, so that a file outlives a renewal. If
-   * none is listed, or no validator answers, the file stands, and validators judge it.
+   * none is listed, or it is used offline, the file stands, and validators judge it.
    */
-  Signatory present(Signatory saved) throws IOException {
-    if (saved.owners().version() == 0 || !target.isGiven()) {
+  Signatory present(Signatory saved, boolean mustAsk) throws IOException {
+    if (saved.owners().version() == 0 || !(mustAsk || target.isInReach())) {
       return saved;
     }
-    return target
-        .askIfInReach(client -> client.owners(saved.owners().address(), minHeight))
-        .flatMap(CertifiedOwners::owners)
+    return Session.await(target.session().client().owners(saved.owners().address(), minHeight))
+        .owners()
         .flatMap(saved::under)
         .filter(it -> !it.allKeys().isEmpty() || saved.allKeys().isEmpty())
         .orElse(saved);

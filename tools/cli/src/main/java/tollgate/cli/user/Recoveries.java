@@ -15,6 +15,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.Signatory;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Guardians;
 import tollgate.protocol.Owners;
@@ -55,6 +56,10 @@ final class Recoveries {
     Owners next(Owners present, Target target) throws IOException {
       if (dismisses != guardians.isEmpty()) {
         throw Failure.usage("give either --guardian or --none");
+      }
+      if (!signing.recipients.acceptsHex && guardians.stream().anyMatch(TextForm::isHex)) {
+        throw Failure.usage(
+            "a guardian does not sign this, so a slip in hexadecimal would go unseen. Give its tgpub1…, or add --accept-hex");
       }
       return present.guardedBy(
           threshold < 0 ? guardians.size() / 2 + 1 : threshold,

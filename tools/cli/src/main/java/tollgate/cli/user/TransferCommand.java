@@ -69,7 +69,7 @@ final class TransferCommand implements Action {
     }
     try (Target target = signing.sending.open()) {
       Hash recipient = signing.recipients.address(to);
-      Signing.Party party = signing.gatherWithWallet(from);
+      Party party = signing.gatherWithWallet(from);
       Hash money = AssetNames.idOf(asset, target);
       String payee = TextForm.ADDRESS.format(recipient);
       if (reference != null) {

@@ -74,7 +74,7 @@ final class UpgradeCommand implements Action {
     }
     Name name = published.name();
     try (Target target = signing.sending.open()) {
-      Signing.Party party = signing.gatherWithWallet(from);
+      Party party = signing.gatherWithWallet(from);
       Published found = target.session().published(name);
       published.requirePin(found.deployment());
       if (found.upgradable().isEmpty()) {

@@ -302,6 +302,9 @@ class AccountsTest {
   void aReplacementKeepsTheThresholdAndAsksAboutGuardians() throws IOException {
     String three = " --owner dev:71 --owner dev:72 --owner dev:";
     settled("account owners --from dev:70 --threshold 2 --save trio.account" + three + 73);
+    String hex = DevelopmentPurses.key(75).publicKey().toString();
+    assertThat(desk.run("account guardians --from trio.account --guardian " + hex).err())
+        .contains("--accept-hex");
     settled("account guardians --from trio.account --guardian dev:75");
     String replace = "account owners --from trio.account --save trio2.account" + three + 74;
     assertThat(desk.run(replace).err()).contains("--dismiss-guardians", publicKey(75));
