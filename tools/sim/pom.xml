@@ -21,5 +21,11 @@
       <artifactId>tollgate-load</artifactId>
       <version>${project.version}</version>
     </dependency>
+  <dependency>
+      <groupId>org.openjdk.jol</groupId>
+      <artifactId>jol-core</artifactId>
+      <version>0.17</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

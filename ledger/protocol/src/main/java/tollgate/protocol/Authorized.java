@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SignatureMemo;
@@ -35,6 +36,27 @@ public final class Authorized {
       return bad < signers.size()
           ? new Invalid.BadSignature(signers.get(bad)).verdict()
           : new Verdict.Valid<>(new Authorized(deployment, Parties.of(deployment.intent())));
+    }
+  }
+
+  /** The ids of some that were authorized, in one array. An id covers all that was signed. */
+  public static final class Ids {
+    private static final int WORDS = Hash.BYTES / Long.BYTES;
+
+    private final long[] words;
+
+    public Ids(List<Authorized> all) {
+      words = new long[WORDS * all.size()];
+      for (int i = 0; i < all.size(); i++) {
+        all.get(i).id.write(words, WORDS * i);
+      }
+    }
+
+    /** Takes the deployment at an index, read anew, and verifies no signature again. */
+    public Authorized recall(int index, Deployment deployment) {
+      Invariant.check(
+          deployment.id().equals(Hash.read(words, WORDS * index)), "only the same is recalled");
+      return new Authorized(deployment, Parties.of(deployment.intent()));
     }
   }
 

@@ -23,23 +23,17 @@ public record CheckedCut(long height, Hash hash, long timeMs, List<Lane> lanes) 
    * @param attached the program that came with it, if one did. One that goes by hash alone is
    *     looked up in the ledger and among this cut's attachments, since what a validator happens to
    *     know must not change a result
-   * @param admitted its call, if whoever checked it had the program. That only saves time
    */
-  public record Entry(
-      Authorized authorized, @Nullable VerifiedProgram attached, @Nullable Admitted admitted) {
+  public record Entry(Authorized authorized, @Nullable VerifiedProgram attached) {
     public Entry {
       Invariant.check(
           authorized.deployment().programBytes().isPresent() == (attached != null),
           "an entry has a program exactly when its deployment came with one");
     }
 
-    public Entry(Authorized authorized, @Nullable VerifiedProgram attached) {
-      this(authorized, attached, null);
-    }
-
     /** Given the program that the deployment names. */
     Verdict<Admitted> admittedWith(VerifiedProgram program) {
-      return admitted != null ? new Verdict.Valid<>(admitted) : Admitted.check(authorized, program);
+      return Admitted.check(authorized, program);
     }
   }
 

@@ -147,7 +147,6 @@ final class Entries {
         entries.size(),
         Lookahead.BATCH,
         (from, to) -> {
-          lookahead.calls(entries, from, to);
           for (int at = from; at < to; at++) {
             if (!crowdedOut.get(at)) {
               reasons[at] = admit(at, this::takeIn);

@@ -9,8 +9,8 @@ import tollgate.protocol.Intent;
 import tollgate.runtime.DirectCall;
 
 /**
- * Warms this thread's cache for the next few deployments, and decides nothing. Each was decoded on
- * another thread, long ago, into dozens of objects. The loops are short, so that many of their
+ * Warms this thread's cache for the next few deployments, and decides nothing. Each was decoded
+ * into dozens of objects, perhaps on another thread. The loops are short, so that many of their
  * loads are in flight at once.
  */
 final class Lookahead {
@@ -38,18 +38,6 @@ final class Lookahead {
       }
     }
     loaded = sum;
-  }
-
-  void calls(List<CheckedCut.Entry> entries, int from, int to) {
-    Call[] calls = new Call[to - from];
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      CheckedCut.Entry entry = entries.get(i);
-      if (entry.admitted() != null) {
-        calls[count++] = entry.admitted().call();
-      }
-    }
-    instances(calls, count);
   }
 
   /** What the merge asks of them. */

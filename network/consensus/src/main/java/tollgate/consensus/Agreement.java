@@ -309,21 +309,18 @@ final class Agreement {
     if (isFit || pacemaker.isWaitingForVotes()) {
       voter.voteToFinalize(recovery.firstVotableView());
     }
-    if (brake.isOn()) {
-      // The leader waits for us, or as we do.
-      pacemaker.restart();
-      return;
-    }
+    boolean isBraking = brake.isOn();
+    pacemaker.onBrake(isBraking);
     boolean isNeglected = leader() != context.self() && pacemaker.isNeglected(lanes);
     if (pacemaker.takeTurnToSkip(isFit)) {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
     lanes.onSuccessor(isFit ? successor() : OptionalInt.empty());
-    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
+    if (!isBraking && !pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
       proposer.next().ifPresent(this::lead);
     }
-    if (!isNeglected) {
+    if (!isBraking && !isNeglected) {
       voter.voteOnProposals();
     }
     pacemaker.onAwaited(voter.isOpenToCuts() ? voter.nextView() : 0);

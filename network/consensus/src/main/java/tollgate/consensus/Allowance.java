@@ -4,15 +4,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The blocks that one more cut may hold, given what is ordered before it and may not have run. The
  * ledger queues whatever a final cut has no time for, so this is what bounds that queue.
  *
+ * <p>A block counts for its {@linkplain Application#costOf cost}, from its bytes up to {@value
+ * #DEAREST} times that. So this also bounds the checking that a payment can find ahead of it.
+ *
  * <p>A block fits if, with it, all lanes together owe at most the <i>pool</i>, or else its own lane
- * owes at most an even share of a pool and all together at most two. So liars who fill the pool
- * leave every other lane its share. A cut with no blocks always fits, and each cut runs some of the
- * queue, so this never stops the network.
+ * owes at most an even share of a pool. Blocks so add up to two pools at most. Whatever others owe,
+ * and however that has grown in the ledger's queue, every lane has its share. A cut with no blocks
+ * always fits, and each cut runs some of the queue, so this never stops the network.
+ *
+ * <p><b>Beside release 0.8.0,</b> which counts bytes. Its leader keeps to half of a voter's pool,
+ * so we refuse its cut only if what is ordered costs over twice its bytes, and then only until that
+ * has run. Its voter refuses ours only once the queue has outgrown two pools, when it would take no
+ * block at all. Either costs a term, and no more: refusing only withholds a vote.
  *
  * <p><b>No block starves.</b> In a large committee a share is less than one block may be. So for
  * each cut a leader {@linkplain #favour favours} the block that has waited longest, of those whose
@@ -31,44 +41,42 @@ import java.util.Map;
  * each call.
  */
 final class Allowance {
-  /** For each unit of {@link Application#capacity}. */
+  /** A voter's, for each unit of {@link Application#capacity}. */
   static final long POOL_BYTES = 16 << 20;
+
+  /** A leader keeps well within that, so that voters who have run more or less than it agree. */
+  static final long LEADERS_POOL_BYTES = POOL_BYTES / 2;
+
+  /** And a lane insists on less again, for the same reason. */
+  static final long LANES_POOL_BYTES = POOL_BYTES / 4;
+
+  static final int DEAREST = 6;
 
   private final long poolBytes;
   private final long shareBytes;
-  private final long ceilingBytes;
+  private final ToLongFunction<Block> costs;
   private final Map<Integer, Long> owedByLane;
 
-  /** Cuts that are not yet counted by lane, which matters only once the pool is full. */
-  private final List<Cut> unsplit = new ArrayList<>();
+  /** Cuts that are not yet counted by lane and cost, which matters only as the pool fills. */
+  private final List<Supplier<List<Block>>> unsplit = new ArrayList<>();
 
+  private long unsplitBytes;
   private long owedBytes;
   private int favouredLane = -1;
 
-  private Allowance(long poolBytes, long ceilingBytes, int lanes, Map<Integer, Long> queued) {
+  /**
+   * @param costs as {@link Application#costOf}
+   */
+  Allowance(long poolBytes, int lanes, Map<Integer, Long> queued, ToLongFunction<Block> costs) {
     this.poolBytes = poolBytes;
     this.shareBytes = poolBytes / lanes;
-    this.ceilingBytes = ceilingBytes;
+    this.costs = costs;
     this.owedByLane = new HashMap<>(queued);
     this.owedBytes = queued.values().stream().mapToLong(it -> it).sum();
   }
 
-  static Allowance ofVoter(int capacity, int lanes, Map<Integer, Long> queued) {
-    return new Allowance(POOL_BYTES * capacity, 2 * POOL_BYTES * capacity, lanes, queued);
-  }
-
-  /** A leader keeps well within that, so that voters who have run more or less than it agree. */
-  static Allowance ofLeader(int capacity, int lanes, Map<Integer, Long> queued) {
-    return new Allowance(POOL_BYTES * capacity / 2, 7 * POOL_BYTES * capacity / 4, lanes, queued);
-  }
-
-  /** And a lane insists on less again, for the same reason. */
-  static Allowance ofLane(int capacity, int lanes, Map<Integer, Long> queued) {
-    return new Allowance(POOL_BYTES * capacity / 4, 3 * POOL_BYTES * capacity / 2, lanes, queued);
-  }
-
   static Allowance none() {
-    return new Allowance(0, 0, 1, Map.of());
+    return new Allowance(0, 1, Map.of(), _ -> 0);
   }
 
   boolean owesNothing(int lane) {
@@ -80,33 +88,42 @@ final class Allowance {
     favouredLane = lane;
   }
 
-  void count(Cut cut) {
-    unsplit.add(cut);
-    owedBytes += cut.sizeBytes();
+  void count(Cut cut, Supplier<List<Block>> blocks) {
+    unsplit.add(blocks);
+    unsplitBytes += cut.sizeBytes();
   }
 
-  /** Whether so many more bytes fit, whoever's they are. */
-  boolean fitsPool(long bytes) {
-    return owedBytes + bytes <= poolBytes;
+  /** Whether so many more bytes fit, whoever's they are and whatever they cost. */
+  boolean surelyFits(long bytes) {
+    return owedBytes + DEAREST * (unsplitBytes + bytes) <= poolBytes;
   }
 
-  /** Counts so many more bytes if they fit, and says whether they did. */
-  boolean take(int lane, long bytes) {
-    boolean isInShare = owedBy(lane) + bytes <= shareBytes;
+  /** Counts one more block if it fits, and says whether it did. */
+  boolean take(Block block) {
+    int lane = block.lane();
+    long cost = costOf(block);
     long roomBytes = lane == favouredLane && owesNothing(lane) ? 3 * poolBytes / 2 : poolBytes;
-    boolean fits = owedBytes + bytes <= (isInShare ? ceilingBytes : roomBytes);
+    boolean fits = owedBy(lane) + cost <= shareBytes || owedBytes + cost <= roomBytes;
     if (fits) {
-      owedByLane.merge(lane, bytes, Long::sum);
-      owedBytes += bytes;
+      add(block);
     }
     return fits;
   }
 
   private long owedBy(int lane) {
-    for (Cut cut : unsplit) {
-      cut.blocks().forEach(id -> owedByLane.merge(id.lane(), (long) id.sizeBytes(), Long::sum));
-    }
+    unsplit.forEach(blocks -> blocks.get().forEach(this::add));
     unsplit.clear();
+    unsplitBytes = 0;
     return owedByLane.getOrDefault(lane, 0L);
+  }
+
+  private void add(Block block) {
+    long cost = costOf(block);
+    owedByLane.merge(block.lane(), cost, Long::sum);
+    owedBytes += cost;
+  }
+
+  private long costOf(Block block) {
+    return Math.clamp(costs.applyAsLong(block), block.sizeBytes(), DEAREST * block.sizeBytes());
   }
 }

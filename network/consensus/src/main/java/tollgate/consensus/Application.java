@@ -104,6 +104,14 @@ public interface Application {
     return false;
   }
 
+  /**
+   * A block's cost: how many bytes of ordinary payload take as long to check. It must follow from
+   * the payload alone, so that all agree on it. It may be asked often.
+   */
+  default long costOf(Block block) {
+    return block.payload().length;
+  }
+
   /** What waits in the ledger for a later cut, at the last height that has been run, by lane. */
   default Map<Integer, Long> queuedBytes() {
     return Map.of();

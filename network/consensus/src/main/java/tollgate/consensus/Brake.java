@@ -73,7 +73,7 @@ final class Brake {
     note(finalMicrosByHeight, order.chain().tip().height());
   }
 
-  /** Whether to propose no cut, vote for none, and blame no leader. */
+  /** Whether to propose no cut, vote for none, and stop the {@link LeadersTime leader's clock}. */
   boolean isOn() {
     // Any other stops by not listening to its peers.
     if (context.committee().size() == 1 && !application.hasRoom()) {

@@ -5,13 +5,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import tollgate.codec.Recent;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Hop;
 
 /**
  * Our part in {@link Crews}: passes blocks on to our group, in bundles, since a message costs far
  * more than its bytes. A crew's first member gathers for a moment and then sends. Each later one
- * waits a little longer, and sends only what no neighbour has sent it by then.
+ * waits a little longer, and sends only what no neighbour has sent it by then. The first takes no
+ * one's word for that, or any liar in the crew could silence it by writing to the crew alone.
  */
 final class Forwarder {
   /** A bundle goes to 74 in turn, so a larger one would keep the last of them waiting. */
@@ -22,7 +24,14 @@ final class Forwarder {
 
   private final Context context;
   private final IntSupplier leader;
-  private final Map<Block.Id, Block> waiting = new LinkedHashMap<>();
+  private final Map<Block.Id, Block> owed = new LinkedHashMap<>();
+
+  /** Those in whose crew we have a later place. */
+  private final Map<Block.Id, Block> standingBy = new LinkedHashMap<>();
+
+  /** Those that we have lately taken in the first place, each of which goes once. */
+  private final Recent<Block.Id, Boolean> taken = new Recent<>(Cut.BLOCKS_MAX);
+
   private int ownTurnBytes;
   private long hurriedMicros = Peers.LONG_AGO;
 
@@ -31,15 +40,23 @@ final class Forwarder {
     this.leader = leader;
   }
 
+  /** Takes verified blocks, news or not, of whose crew we are the first. */
+  void takeFirst(List<Block> blocks) {
+    take(0, blocks.stream().filter(block -> taken.get(block.id()) == null).toList());
+  }
+
   /** Takes verified blocks that our group may lack, and our place in their crew. */
   void take(int place, List<Block> blocks) {
     if (blocks.isEmpty()) {
       return;
     }
-    blocks.forEach(block -> waiting.put(block.id(), block));
-    ownTurnBytes += place == 0 ? blocks.stream().mapToInt(Block::sizeBytes).sum() : 0;
+    blocks.forEach(block -> waitingIn(place).put(block.id(), block));
+    if (place == 0) {
+      blocks.forEach(block -> taken.put(block.id(), true));
+      ownTurnBytes += blocks.stream().mapToInt(Block::sizeBytes).sum();
+    }
     long waitMicros =
-        ownTurnBytes >= BYTES_MAX
+        place == 0 && ownTurnBytes >= BYTES_MAX
             ? 0
             : context.pace().stretch(context.tuning().bundleMicros() + place * TURN_MICROS);
     context.loop().after(waitMicros, () -> sendIfAnyWaits(place, blocks));
@@ -60,13 +77,17 @@ final class Forwarder {
 
   /** Takes blocks that a neighbour has sent us, and so presumably to all the group. */
   void onPassedOn(List<Block> blocks) {
-    if (!waiting.isEmpty()) {
-      blocks.forEach(block -> waiting.remove(block.id()));
-      ownTurnBytes = waiting.isEmpty() ? 0 : ownTurnBytes;
+    if (!standingBy.isEmpty()) {
+      blocks.forEach(block -> standingBy.remove(block.id()));
     }
   }
 
+  private Map<Block.Id, Block> waitingIn(int place) {
+    return place == 0 ? owed : standingBy;
+  }
+
   private void sendIfAnyWaits(int place, List<Block> due) {
+    Map<Block.Id, Block> waiting = waitingIn(place);
     if (due.stream().noneMatch(block -> waiting.containsKey(block.id()))) {
       return;
     }
@@ -84,7 +105,7 @@ final class Forwarder {
     }
     send(bundle);
     waiting.clear();
-    ownTurnBytes = 0;
+    ownTurnBytes = place == 0 ? 0 : ownTurnBytes;
   }
 
   private void send(List<Block> bundle) {

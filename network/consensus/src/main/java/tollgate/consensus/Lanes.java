@@ -40,7 +40,9 @@ final class Lanes {
     rosters = new Rosters(context.groups(), order.chain().tip().cut());
     bypass = new Bypass(context);
     gaps = new Gaps(context, order.chain(), order.blocks(), delivery, bypass);
-    routes = new Routes(context, this::roster, order.certificates()::currentView, bypass);
+    routes =
+        new Routes(
+            context, this::roster, order.certificates()::currentView, bypass, order.blocks()::get);
     ownLane = new OwnLane(context, application, order.chain(), order.blocks(), routes);
     unrun = new Unrun(context, application, order);
     picker = new Picker(context, application, order, delivery, unrun);
@@ -191,7 +193,7 @@ final class Lanes {
 
   void onTick() {
     context.pace().onLoad(application.busyShare());
-    boolean awaitsQueue = ownLane.oldestBytes() > 0 && unrun.mayHoldBack(ownLane.oldestBytes());
+    boolean awaitsQueue = ownLane.oldest().filter(unrun::mayHoldBack).isPresent();
     excusedMicros = awaitsQueue ? context.nowMicros() : excusedMicros;
     boolean awaitsTurn = picker.mayLackRoom() && ownLane.payloadOverdueMicros() < LOST_MICROS;
     boolean mayResend = (fitness.isFit() || fitness.hasKeptUp()) && fitness.isInTouch();

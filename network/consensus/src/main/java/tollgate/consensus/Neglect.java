@@ -2,7 +2,8 @@ package tollgate.consensus;
 
 /**
  * Says whether a leader that keeps cuts coming leaves our blocks out. Only time in which cuts were
- * being finalized counts against it.
+ * being finalized counts against it, and of that only the time up to the last of them, less what
+ * the {@link LeadersTime brake excuses}.
  */
 final class Neglect {
   /** In {@link Patience delays}, as are the next two. */
@@ -24,35 +25,50 @@ final class Neglect {
 
   private final Context context;
   private final Patience patience;
+  private final LeadersTime time;
   private long termStartMicros;
   private long firstFinalMicros = NOT_YET;
+
+  /** By the clock that the brake stops, since it makes no stall. */
   private long finalizedMicros;
+
+  /** Until when the leader answers for its cuts. With no brake it is the last finalization. */
+  private long judgedMicros;
+
   private long steadyMicros;
   private long unbrokenMicros;
   private boolean wasNeglected;
 
-  Neglect(Context context, Patience patience) {
+  Neglect(Context context, Patience patience, LeadersTime time) {
+    this.time = time;
     this.context = context;
     this.patience = patience;
   }
 
   void restart() {
     termStartMicros = context.nowMicros();
-    finalizedMicros = termStartMicros;
+    finalizedMicros = time.nowMicros();
+    judgedMicros = termStartMicros;
     firstFinalMicros = NOT_YET;
   }
 
   /** Returns for how long finalizations have been coming with no stall. */
   long onFinalization(boolean isOfThisTerm) {
-    if (context.microsSince(finalizedMicros) > STEADY_MICROS) {
-      steadyMicros = context.nowMicros();
+    judgedMicros = Math.max(judgedMicros, context.nowMicros() - time.excusedMicros());
+    if (time.microsSince(finalizedMicros) > STEADY_MICROS) {
+      steadyMicros = judgedMicros;
     }
-    if (context.microsSince(finalizedMicros) > ASKING_MICROS) {
-      unbrokenMicros = context.nowMicros();
+    if (time.microsSince(finalizedMicros) > ASKING_MICROS) {
+      unbrokenMicros = judgedMicros;
     }
-    finalizedMicros = context.nowMicros();
-    firstFinalMicros = Math.min(firstFinalMicros, isOfThisTerm ? finalizedMicros : NOT_YET);
-    return finalizedMicros - steadyMicros;
+    finalizedMicros = time.nowMicros();
+    firstFinalMicros = Math.min(firstFinalMicros, isOfThisTerm ? judgedMicros : NOT_YET);
+    return judgedMicros - steadyMicros;
+  }
+
+  /** For how much of its term the leader answers by its final cuts. */
+  long servedMicros() {
+    return judgedMicros - termStartMicros;
   }
 
   /** Takes how long our oldest block has waited. */
@@ -60,8 +76,7 @@ final class Neglect {
     long heldMicros = untilLastFinalization(waitedMicros);
     wasNeglected &= heldMicros > Patience.usualMicros(NEGLECT);
     // Skips can be so quick that no one leader has had long.
-    wasNeglected |=
-        Math.min(heldMicros, finalizedMicros - unbrokenMicros) > patience.micros(NEGLECT);
+    wasNeglected |= Math.min(heldMicros, judgedMicros - unbrokenMicros) > patience.micros(NEGLECT);
     boolean isNeglected =
         Math.min(heldMicros, steadySince(termStartMicros)) > patience.micros(NEGLECT)
             || (wasNeglected
@@ -73,17 +88,17 @@ final class Neglect {
 
   /** Takes how long our oldest payload has waited, in however many blocks. */
   boolean deservesObjection(long waitedMicros) {
-    long unbrokenForMicros = finalizedMicros - Math.max(unbrokenMicros, termStartMicros);
+    long unbrokenForMicros = judgedMicros - Math.max(unbrokenMicros, termStartMicros);
     return Math.min(untilLastFinalization(waitedMicros), unbrokenForMicros)
         > patience.micros(OBJECTION);
   }
 
   /** What has been waited since may be a stall's doing, or that of our own links. */
   private long untilLastFinalization(long waitedMicros) {
-    return waitedMicros - context.microsSince(finalizedMicros);
+    return waitedMicros - context.microsSince(judgedMicros);
   }
 
   private long steadySince(long momentMicros) {
-    return finalizedMicros - Math.max(steadyMicros, momentMicros);
+    return judgedMicros - Math.max(steadyMicros, momentMicros);
   }
 }

@@ -112,6 +112,10 @@ final class Objections {
     return true;
   }
 
+  boolean isUpheld() {
+    return isUpheld;
+  }
+
   private boolean isOpenTo(int member) {
     return standing == null && member < spentTerms.length && (!isSpent(member) || isLate());
   }

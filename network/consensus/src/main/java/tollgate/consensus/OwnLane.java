@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
@@ -192,9 +193,8 @@ final class OwnLane {
             .anyMatch(ours -> !mayLackRoom || ours.wait.dueMicros <= chanceMicros);
   }
 
-  /** The size of that block, or 0. */
-  long oldestBytes() {
-    return pending.isEmpty() ? 0 : pending.firstEntry().getValue().block.sizeBytes();
+  Optional<Block> oldest() {
+    return Optional.ofNullable(pending.firstEntry()).map(it -> it.getValue().block);
   }
 
   /** How long our oldest payload has, in whichever blocks. */

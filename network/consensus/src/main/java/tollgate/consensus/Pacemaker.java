@@ -13,8 +13,8 @@ import tollgate.consensus.Message.Decline;
 /**
  * Says when to give up on the leader. A leader owes cuts that we can vote for, and finalizations.
  * It runs up a debt while its next such cut is overdue, and works it off slowly, so one that
- * stutters goes like one that stops. Every deadline is a number of {@link Patience delays}. The
- * verdicts cost or save time, and never bear on safety.
+ * stutters goes like one that stops. Every deadline is a number of {@link Patience delays}, in the
+ * {@link LeadersTime leader's time}. The verdicts cost or save time, and never bear on safety.
  */
 final class Pacemaker {
   private static final System.Logger LOG = System.getLogger(Pacemaker.class.getName());
@@ -53,6 +53,7 @@ final class Pacemaker {
   private final Patience patience;
   private final RollCall rollCall;
   private final Election election;
+  private final LeadersTime time;
   private final Neglect neglect;
   private final Objections objections;
   private final double busyCut;
@@ -72,10 +73,14 @@ final class Pacemaker {
   private boolean isWithholding;
   private long term = -1;
   private long termStartMicros;
+
+  // These four are by the clock that the brake stops.
+  private long startedMicros;
   private long finalizedMicros;
   private long lookedMicros;
-  private long untilDueMicros;
   private long usefulMicros;
+
+  private long untilDueMicros;
   private long awaitedView;
   private long newestCutView;
   private long cutMicros;
@@ -90,7 +95,8 @@ final class Pacemaker {
     patience = new Patience(context);
     rollCall = new RollCall(context, patience, isUnwilling);
     election = new Election(context, patience, rollCall, this::onElected);
-    neglect = new Neglect(context, patience);
+    time = new LeadersTime(context);
+    neglect = new Neglect(context, patience, time);
     objections = new Objections(context);
     busyCut = context.tuning().cutMicros() * Pace.SLOWDOWN_MAX / RoundTrips.USUAL_MICROS;
   }
@@ -110,11 +116,16 @@ final class Pacemaker {
   /** Starts the clocks again, as when we begin to vote. */
   void restart() {
     termStartMicros = context.nowMicros();
-    finalizedMicros = termStartMicros;
-    lookedMicros = termStartMicros;
+    startedMicros = time.nowMicros();
+    finalizedMicros = startedMicros;
+    lookedMicros = startedMicros;
     neglect.restart();
     untilDueMicros = patience.micros(FIRST_CUT);
     forgive();
+  }
+
+  void onBrake(boolean isOn) {
+    time.onBrake(isOn);
   }
 
   private void forgive() {
@@ -123,6 +134,7 @@ final class Pacemaker {
   }
 
   void onView(long view) {
+    time.onView(view);
     if (context.terms().termOf(view) == term) {
       return;
     }
@@ -147,6 +159,7 @@ final class Pacemaker {
 
   void onProposal(Cut cut) {
     if (context.terms().termOf(cut.view()) <= term + 1) {
+      time.onProposal(cut.view());
       onCut(cut.view(), cut.blocks().isEmpty() ? IDLE_CUT : busyCut);
     }
   }
@@ -157,14 +170,15 @@ final class Pacemaker {
     if (view - newestCutView > Terms.NEAR_VIEWS) {
       // The network went on without us, so the stall was our own.
       finalizedMicros =
-          Math.max(finalizedMicros, context.nowMicros() - Patience.usualMicros(busyCut / 2));
+          Math.max(finalizedMicros, time.nowMicros() - Patience.usualMicros(busyCut / 2));
     }
     onCut(view, IDLE_CUT);
   }
 
   void onFinalization(long view) {
     onNotarization(view);
-    finalizedMicros = context.nowMicros();
+    finalizedMicros = time.nowMicros();
+    time.onFinalization(view);
     skippedViews.values().removeIf(skipped -> skipped <= view);
     patience.shrink(neglect.onFinalization(context.terms().termOf(view) == term));
     // The others have gone on with it, so we were told wrong, or too late.
@@ -194,7 +208,7 @@ final class Pacemaker {
   void onAwaited(long view) {
     if (view != awaitedView) {
       awaitedView = view;
-      usefulMicros = context.nowMicros();
+      usefulMicros = time.nowMicros();
     }
   }
 
@@ -217,11 +231,15 @@ final class Pacemaker {
    * unless that leader is away and nothing is being finalized.
    */
   boolean takeTurnToSkip(boolean isFit) {
-    if (isOwnTermLost() || ((!isFit || lacksFinalCuts()) && !hasCut())) {
-      resign();
-    }
     if (objections.uphold()) {
       abandon(term);
+    }
+    // No leader could make cuts now, so only one that leaves blocks out is worth replacing.
+    if (time.isPaused() && !isLeftOut && !objections.isUpheld()) {
+      return false;
+    }
+    if (isOwnTermLost() || ((!isFit || lacksFinalCuts()) && !hasCut())) {
+      resign();
     }
     boolean awaitsStandIn = !hasCut() && seeToLeader(term, !hasFailedSinceFinal());
     settleDebt();
@@ -247,7 +265,7 @@ final class Pacemaker {
 
   /** Whether finalizations have paused, so that any vote may be the one that they lack. */
   boolean isWaitingForVotes() {
-    return context.microsSince(finalizedMicros) > Patience.usualMicros(busyCut);
+    return time.microsSince(finalizedMicros) > Patience.usualMicros(busyCut);
   }
 
   /** Tells everyone to skip the term, if it is ours. They would only learn it by their timeouts. */
@@ -288,11 +306,10 @@ final class Pacemaker {
       objections.raise();
     }
     // On slow links the time of a cut is old before it is final.
-    long lateMs = patience.micros(5 * STALL) / 1000;
+    long lateMs = (patience.micros(5 * STALL) + time.excusedMicros()) / 1000;
     isWithholding =
         isLeftOut
-            || (finalizedMicros > termStartMicros
-                && hasSettled()
+            || (neglect.servedMicros() > Patience.usualMicros(SETTLED)
                 && order.clocks().havePassed(order.chain().tip().cut().timeMs() + lateMs));
     return isWithholding;
   }
@@ -318,7 +335,7 @@ final class Pacemaker {
             || patience.hasPassed(IDLE_CUT + DEBT, cutMicros)
             || (lateness.micros() > 0 && isLeaderAway());
     // Its answer also brings the certificates that silent relays may have kept from us.
-    if (isInDoubt || patience.hasPassed(DEBT, usefulMicros)) {
+    if (isInDoubt || isUselessNow()) {
       rollCall.call(leader());
     }
     if (isInDoubt) {
@@ -377,8 +394,8 @@ final class Pacemaker {
 
   /** A leader owes nothing while it waits for votes. One that seems away owes a cut at once. */
   private void settleDebt() {
-    long stepMicros = Math.min(STEP_MICROS_MAX, context.microsSince(lookedMicros));
-    lookedMicros = context.nowMicros();
+    long stepMicros = Math.min(STEP_MICROS_MAX, time.microsSince(lookedMicros));
+    lookedMicros = time.nowMicros();
     boolean mayCut = newestCutView < context.terms().reachOf(order.certificates().currentView());
     untilDueMicros -= mayCut ? stepMicros : 0;
     boolean isHeldUp = awaitedView > 0 && newestCutView >= awaitedView;
@@ -386,9 +403,13 @@ final class Pacemaker {
     boolean mayBeLost =
         isHeldUp && order.chain().proposal(awaitedView) == null && rollCall.hasAnswered(leader());
     boolean isOverdue = (mayCut && untilDueMicros < 0 && !mayBeLost) || isLeaderAway();
-    usefulMicros = isHeldUp ? usefulMicros : context.nowMicros();
+    usefulMicros = isHeldUp ? usefulMicros : time.nowMicros();
     lateness.pass(stepMicros, isOverdue);
-    uselessness.pass(stepMicros, patience.hasPassed(DEBT, usefulMicros));
+    uselessness.pass(stepMicros, isUselessNow());
+  }
+
+  private boolean isUselessNow() {
+    return time.microsSince(usefulMicros) > patience.micros(DEBT);
   }
 
   /** Those who vote to skip cast no other vote. Too few are left: for certain, or it seems so. */
@@ -400,8 +421,8 @@ final class Pacemaker {
   /** Whether the term that is ending failed early, under a leader who may be up. */
   private boolean mayHaveBeenHasty() {
     boolean hasFailed =
-        finalizedMicros == termStartMicros
-            || context.microsSince(finalizedMicros) > Patience.usualMicros(STALL)
+        finalizedMicros == startedMicros
+            || time.microsSince(finalizedMicros) > Patience.usualMicros(STALL)
             || ((lateness.micros() > Patience.usualMicros(DEBT)
                     || uselessness.micros() > Patience.usualMicros(USELESS_DEBT))
                 && !hasSettled());
@@ -439,7 +460,7 @@ final class Pacemaker {
   }
 
   private boolean isStalled(double delays) {
-    return patience.hasPassed(delays, finalizedMicros);
+    return time.microsSince(finalizedMicros) > patience.micros(delays);
   }
 
   private boolean isLeaderAway() {

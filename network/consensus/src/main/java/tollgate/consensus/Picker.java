@@ -119,7 +119,7 @@ final class Picker {
         isAnyLeftOut = true;
         continue;
       }
-      if (!allowance.take(turn.block.lane(), turn.block.id().sizeBytes())) {
+      if (!allowance.take(turn.block)) {
         continue;
       }
       pickedBytes += sizeBytes;

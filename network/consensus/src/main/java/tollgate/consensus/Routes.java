@@ -1,9 +1,12 @@
 package tollgate.consensus;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Hop;
 
@@ -21,12 +24,19 @@ final class Routes {
   private final Supplier<Roster> roster;
   private final LongSupplier view;
   private final Bypass bypass;
+  private final Function<Block.Id, @Nullable Block> held;
   private final Crews crews;
   private final Forwarder forwarder;
   private long lostTerm = -1;
   private long lostAgainTerm = -1;
 
-  Routes(Context context, Supplier<Roster> roster, LongSupplier view, Bypass bypass) {
+  Routes(
+      Context context,
+      Supplier<Roster> roster,
+      LongSupplier view,
+      Bypass bypass,
+      Function<Block.Id, @Nullable Block> held) {
+    this.held = held;
     this.bypass = bypass;
     this.context = context;
     this.roster = roster;
@@ -115,7 +125,18 @@ final class Routes {
   void passOn(int sender, Blocks message, List<Block> news) {
     switch (message.hop()) {
       case TO_LEADER -> {}
-      case TO_CREW -> forwarder.take(message.place(), news);
+      case TO_CREW -> {
+        forwarder.take(message.place(), news);
+        if (message.place() == 0) {
+          // A liar's copy may have overtaken the lane's own.
+          forwarder.takeFirst(
+              message.blocks().stream()
+                  .filter(block -> block.lane() == sender)
+                  .map(block -> held.apply(block.id()))
+                  .filter(Objects::nonNull)
+                  .toList());
+        }
+      }
       case TO_FORWARDER -> forwarder.takeLate(news);
       case TO_SPONSOR -> {
         if (!news.isEmpty()) {

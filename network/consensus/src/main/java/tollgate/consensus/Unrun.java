@@ -3,8 +3,8 @@ package tollgate.consensus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -34,6 +34,8 @@ import tollgate.codec.Hash;
  * then a handover can strand final blocks, as it could in that release.
  */
 final class Unrun {
+  private static final int UNCERTIFIED_CUTS_MAX = 256;
+
   private final Context context;
   private final Application application;
   private final Order order;
@@ -51,13 +53,14 @@ final class Unrun {
   /** After a repair of drift, cuts are delivered again. */
   void onFinal(FinalCut cut) {
     long executed = application.executedHeight();
-    delivered.removeIf(
-        it -> it.cut().height() <= executed || it.cut().height() >= cut.cut().height());
+    long certified = order.certificates().certifiedHeight();
+    long spent = Math.min(executed, Math.max(certified, executed - UNCERTIFIED_CUTS_MAX));
+    delivered.removeIf(it -> it.cut().height() <= spent || it.cut().height() >= cut.cut().height());
     delivered.add(cut);
   }
 
   /** Whether we may vote for a cut, as far as its blocks go. */
-  boolean allows(Cut cut, Cut parent) {
+  boolean allows(Cut cut, List<Block> blocks, Cut parent) {
     if (cut.blocks().isEmpty()) {
       return true;
     }
@@ -65,30 +68,27 @@ final class Unrun {
         order
             .chain()
             .pathTo(parent)
-            .map(path -> after(path, Allowance::ofVoter))
+            .map(path -> after(path, Allowance.POOL_BYTES, application.executedHeight()))
             .orElseGet(Allowance::none);
-    return left.fitsPool(cut.sizeBytes())
-        || cut.blocks().stream().allMatch(id -> left.take(id.lane(), id.sizeBytes()));
+    return left.surelyFits(cut.sizeBytes()) || blocks.stream().allMatch(left::take);
   }
 
-  /** What we may propose after some open cuts. */
+  /**
+   * What we may propose after some open cuts. What we have run counts until a quorum has, or a
+   * quick leader would bury its voters.
+   */
   Allowance toPropose(List<Cut> openPath) {
-    return after(openPath, Allowance::ofLeader);
+    return after(openPath, Allowance.LEADERS_POOL_BYTES, 0);
   }
 
   /** Whether an honest leader may have to leave our next block out. */
-  boolean mayHoldBack(long blockBytes) {
-    Allowance left = owing(List.of(), Allowance::ofLane);
-    return application.hasEpochEnded()
-        || !(left.fitsPool(blockBytes) || left.take(context.self(), blockBytes));
+  boolean mayHoldBack(Block ours) {
+    Allowance left = owing(List.of(), Allowance.LANES_POOL_BYTES, 0);
+    return application.hasEpochEnded() || !(left.surelyFits(ours.sizeBytes()) || left.take(ours));
   }
 
-  private interface Rule {
-    Allowance of(int capacity, int lanes, Map<Integer, Long> queued);
-  }
-
-  private Allowance after(List<Cut> openPath, Rule rule) {
-    return mayFollowLast(openPath) ? Allowance.none() : owing(openPath, rule);
+  private Allowance after(List<Cut> openPath, long poolBytes, long paidHeight) {
+    return mayFollowLast(openPath) ? Allowance.none() : owing(openPath, poolBytes, paidHeight);
   }
 
   private boolean mayFollowLast(List<Cut> openPath) {
@@ -102,14 +102,27 @@ final class Unrun {
             .anyMatch(it -> mayBeLast(it.cut(), () -> Optional.of(it.blocks())));
   }
 
-  private Allowance owing(List<Cut> openPath, Rule rule) {
+  /** Counts the cuts that are not certified, and above {@code paidHeight}. */
+  private Allowance owing(List<Cut> openPath, long poolBytes, long paidHeight) {
     long certified = order.certificates().certifiedHeight();
     Allowance left =
-        rule.of(application.capacity(), context.committee().size(), application.queuedBytes());
-    Stream.concat(undelivered(openPath), waitingToRun().map(FinalCut::cut))
+        new Allowance(
+            poolBytes * application.capacity(),
+            context.committee().size(),
+            application.queuedBytes(),
+            application::costOf);
+    undelivered(openPath)
         .filter(cut -> cut.height() > certified)
-        .forEach(left::count);
+        .forEach(cut -> left.count(cut, () -> heldOf(cut)));
+    delivered.stream()
+        .filter(it -> it.cut().height() > Math.max(certified, paidHeight))
+        .forEach(it -> left.count(it.cut(), it::blocks));
     return left;
+  }
+
+  /** If any is missing we neither vote nor propose, since it may end the epoch. */
+  private List<Block> heldOf(Cut cut) {
+    return cut.blocks().stream().map(order.blocks()::get).filter(Objects::nonNull).toList();
   }
 
   private Stream<Cut> undelivered(List<Cut> openPath) {

@@ -144,7 +144,7 @@ final class Voter {
         .blocks()
         .getAll(cut.blocks())
         .filter(blocks -> blocks.stream().noneMatch(order.blocks()::isShunned))
-        .filter(_ -> hasRisingSequences(cut) && unrun.allows(cut, parent));
+        .filter(blocks -> hasRisingSequences(cut) && unrun.allows(cut, blocks, parent));
   }
 
   private boolean hasRisingSequences(Cut cut) {

@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,15 @@ final class Cluster {
 
   /** How long after a cut is final its checkpoint is signed, as when cuts queue to be run. */
   long signingDelayMicros;
+
+  /** How long a cut takes to run, where that is not left to the costs. */
+  ToLongFunction<Cut> runMicros = _ -> 0;
+
+  /** How many times its bytes a block costs. */
+  ToIntFunction<Block> dearness = _ -> 1;
+
+  /** Told of each block that reaches a member. */
+  BiConsumer<Member, Block> onArrival = (_, _) -> {};
 
   /** What each member can send in a second, to all its peers together. */
   long uplinkBytes = Long.MAX_VALUE;
@@ -431,6 +443,7 @@ final class Cluster {
 
     @Override
     public void onBlock(Block block) {
+      onArrival.accept(this, block);
       if (threads == null) {
         costs.charge(Costs.CHECK_DEPLOYMENT_MICROS * numbersIn(block).size());
       } else {
@@ -448,6 +461,11 @@ final class Cluster {
     @Override
     public Map<Integer, Long> queuedBytes() {
       return isReckless ? Map.of() : queuedBytes;
+    }
+
+    @Override
+    public long costOf(Block block) {
+      return (long) dearness.applyAsInt(block) * block.payload().length;
     }
 
     @Override
@@ -506,7 +524,7 @@ final class Cluster {
 
     private void runSoon() {
       if (threads == null) {
-        core.after(0, this::runNext);
+        core.after(runMicros.applyAsLong(toRun.element().cut()), this::runNext);
       } else {
         FinalCut cut = toRun.element();
         int count = cut.blocks().stream().mapToInt(block -> numbersIn(block).size()).sum();

@@ -53,6 +53,17 @@ final class CrewsTest {
     assertAllGoesOn();
   }
 
+  /** A crew fails only if its first member lies, and not if any does. */
+  @Test
+  void norDoThoseThatAtOnceTellTheirCrewsToStandDown() {
+
+    lie("echo");
+
+    offer();
+
+    assertAllGoesOn();
+  }
+
   @Test
   void norDoLanesThatWriteOnlyToTheLeadersRegion() {
     lie("lure");

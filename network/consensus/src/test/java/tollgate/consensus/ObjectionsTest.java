@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -46,6 +47,23 @@ final class ObjectionsTest {
     large.load(100, 12);
 
     assertThat(large.terms().termOf(large.get(0).consensus.status().view())).isEqualTo(first + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-word-ends-a-sound-term.md",
+      withExceptions = AssertionError.class)
+  void oneWhoseLinksLoseItsBlocksEndsNoTerm() {
+    cluster.awaitReady();
+    cluster.load(50, 2);
+    long first = term();
+    int lossy = (cluster.leader().index + 3) % SIZE;
+
+    cluster.isDropped = (from, message) -> from == lossy && message instanceof Message.Blocks;
+    cluster.get(lossy).submit();
+    cluster.load(50, 5);
+
+    assertThat(term()).isEqualTo(first);
   }
 
   /** Its blocks are long final when it comes to the cuts that hold them. */

@@ -5,8 +5,11 @@ import static tollgate.consensus.Cluster.SECOND;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -45,6 +48,7 @@ record Outage(Cluster cluster, int perSecond) {
       case "noise" -> cluster.members.forEach(member -> steal(member, 0));
       case "mute" -> mute(minority());
       case "hoard" -> hoard();
+      case "echo" -> echo();
       case "lure" -> lure();
       case "slow-leader" -> stutter(cluster.leader());
       case "restart" -> restart(cluster.members);
@@ -106,7 +110,7 @@ record Outage(Cluster cluster, int perSecond) {
   }
 
   /** A third pass blocks on only to their crews and the leader. */
-  private void hoard() {
+  private Set<Integer> hoard() {
     Set<Integer> liars = liars();
     int leader = cluster.leader().index;
     Set<List<Object>> handed = new HashSet<>();
@@ -119,6 +123,32 @@ record Outage(Cluster cluster, int perSecond) {
               && to != leader
               && message instanceof Blocks it
               && it.blocks().stream().anyMatch(block -> !handed.contains(List.of(to, block.id())));
+        };
+    return liars;
+  }
+
+  /** So do these, but at once, whatever their place, so that the whole crew stands down. */
+  private void echo() {
+    Set<Integer> liars = hoard();
+    Cluster.Loss hoarded = Objects.requireNonNull(cluster.loss);
+    Map<Block.Id, List<Integer>> crews = new HashMap<>();
+    cluster.loss =
+        (from, to, message) -> {
+          if (message instanceof Blocks it && it.hop() == Hop.TO_CREW) {
+            it.blocks()
+                .forEach(
+                    block -> crews.computeIfAbsent(block.id(), _ -> new ArrayList<>()).add(to));
+          }
+          return hoarded.takes(from, to, message);
+        };
+    cluster.onArrival =
+        (member, block) -> {
+          List<Integer> handed = crews.getOrDefault(block.id(), List.of());
+          if (liars.contains(member.index) && handed.contains(member.index)) {
+            handed.stream()
+                .filter(mate -> mate != member.index && mate % 4 == member.index % 4)
+                .forEach(mate -> member.send(mate, new Blocks(Hop.LAST, List.of(block)).toFrame()));
+          }
         };
   }
 

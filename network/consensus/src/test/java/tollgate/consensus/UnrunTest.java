@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class UnrunTest {
   private final Cluster cluster = new Cluster(1, 7, Tuning.STANDARD);
@@ -26,6 +27,21 @@ final class UnrunTest {
     assertThat(cluster.leader().index != leader.index).isEqualTo(doesLeaderLie);
     cluster.queuedBytes = Map.of();
     cluster.assertAllServed();
+  }
+
+  /** Entries can take more in the ledger's queue than they did in their blocks. */
+  @Test
+  void aLaneWithinItsShareFitsWhateverAnotherOwes() {
+    cluster.awaitReady();
+    int leader = cluster.leader().index;
+    int full = (leader + 3) % 7;
+    cluster.queuedBytes = Map.of(full, 6 * Allowance.POOL_BYTES);
+    cluster.isDoor = it -> it.index != full;
+
+    cluster.load(100, 3);
+
+    assertThat(cluster.waits).hasSizeGreaterThan(200);
+    assertThat(cluster.leader().index).isEqualTo(leader);
   }
 
   /** The cluster fails on a final block after the last cut. */
@@ -77,6 +93,29 @@ final class UnrunTest {
 
     assertThat(wide.waits).anyMatch(it -> it.member() == large.index);
     assertThat(wide.leader().index).isEqualTo(leader);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-queue-excuses-a-censor.md",
+      withExceptions = AssertionError.class)
+  void aFullQueueExcusesNoCensorOfALargeBlock() {
+    Cluster wide = new Cluster(1, 24, Tuning.STANDARD);
+    wide.awaitReady();
+    int censor = wide.leader().index;
+    Cluster.Member large = wide.get((censor + 3) % 24);
+    wide.queuedBytes = Map.of(censor, Allowance.POOL_BYTES / 2);
+    wide.isDoor = it -> it != large;
+    wide.loss =
+        (_, to, message) ->
+            to == censor
+                && message instanceof Message.Blocks it
+                && it.blocks().stream().anyMatch(block -> block.lane() == large.index);
+
+    large.submit(600 << 10);
+    wide.load(20, 6);
+
+    assertThat(wide.waits).anyMatch(it -> it.member() == large.index);
   }
 
   /** Those of 0.7.0 act as the reckless do. Three of seven are in every quorum. */

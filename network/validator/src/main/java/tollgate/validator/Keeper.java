@@ -4,16 +4,18 @@ import static java.lang.System.Logger.Level.DEBUG;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Certificate;
 import tollgate.host.Host;
 import tollgate.host.Loop;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
@@ -102,7 +104,7 @@ final class Keeper {
     return phase == Phase.READY ? Phase.FILLING : Phase.CATCHING_UP;
   }
 
-  void keep(Certified certified, List<VerifiedProgram> programs) {
+  void keep(Certified certified, Map<Hash, Bytes> programs) {
     List<CutRecord> records = new ArrayList<>();
     Checkpoint below = certified.cuts().getFirst().previous();
     if (below.height() == 0) {

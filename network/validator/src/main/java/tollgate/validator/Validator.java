@@ -865,6 +865,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public long costOf(Block block) {
+      return checks.costOf(block);
+    }
+
+    @Override
     public boolean hasEpochEnded() {
       return executor.hasEnded() || epoch.succession.handover().isPresent();
     }

@@ -13,7 +13,6 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.state.Dropped;
 import tollgate.validator.answer.Unavailable;
@@ -168,12 +167,11 @@ final class Orphans {
             && programs.containsKey(dropped.entry().deployment().programHash()));
   }
 
-  private void keepProgram(VerifiedProgram program) {
-    if (isInLedger(program.hash())) {
+  private void keepProgram(Hash hash, Bytes code) {
+    if (isInLedger(hash)) {
       return;
     }
-    Bytes code = Bytes.wrap(program.bytes());
-    if (programs.putLast(program.hash(), code) == null) {
+    if (programs.putLast(hash, code) == null) {
       programBytes += code.length() + OVERHEAD_BYTES;
     }
     while (programBytes > PROGRAM_BYTES_MAX) {

@@ -30,7 +30,7 @@ final class Pending {
 
   private final Form withoutProgram;
 
-  /** {@code entry} is that of the bytes that were submitted, with its call made. */
+  /** {@code entry} is that of the bytes that were submitted, with its bound. */
   Pending(Entry entry, VerifiedProgram program, Submission submission) {
     this.program = program;
     this.fuel = entry.bound();
@@ -41,7 +41,7 @@ final class Pending {
     } else {
       this.byHash = entry.authorized().withoutProgram();
       Bytes bytes = Bytes.wrap(byHash.deployment().toBytes());
-      this.withoutProgram = new Form(new Entry(byHash, null, bytes.length(), fuel, null), bytes);
+      this.withoutProgram = new Form(new Entry(byHash, null, bytes.length(), fuel), bytes);
     }
   }
 
@@ -66,7 +66,6 @@ final class Pending {
     byte[] bytes = whole.deployment().toBytes();
     return bytes.length > Deployment.BYTES_MAX
         ? Optional.empty()
-        : Optional.of(
-            new Form(new Entry(whole, program, bytes.length, fuel, null), Bytes.wrap(bytes)));
+        : Optional.of(new Form(new Entry(whole, program, bytes.length, fuel), Bytes.wrap(bytes)));
   }
 }

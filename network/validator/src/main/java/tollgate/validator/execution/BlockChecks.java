@@ -1,6 +1,7 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -16,6 +17,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
+import tollgate.codec.Workers;
 import tollgate.consensus.Application.Prospect;
 import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
@@ -45,14 +47,14 @@ public final class BlockChecks {
   static final class Check {
     private final Block block;
     private final long arrivedMicros;
-    private @Nullable CheckedBlock result;
+    private @Nullable PackedBlock result;
 
     private Check(Block block, long arrivedMicros) {
       this.block = block;
       this.arrivedMicros = arrivedMicros;
     }
 
-    @Nullable CheckedBlock result() {
+    @Nullable PackedBlock result() {
       return result;
     }
   }
@@ -68,6 +70,7 @@ public final class BlockChecks {
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
+  private final BlockCosts costs = new BlockCosts();
   private Signers signers;
   private long earlyBytes;
   private boolean isChecking;
@@ -104,7 +107,7 @@ public final class BlockChecks {
     own.put(Hash.of(payload), entries);
   }
 
-  /** Entries that name one of this ledger's programs get their calls made as they are checked. */
+  /** Entries that name one of this ledger's programs get their bounds as they are checked. */
   public void useProgramsOf(Optional<Ledger> ledger) {
     verdicts.findProgramsWith(hash -> ledger.flatMap(it -> it.program(hash)));
   }
@@ -114,7 +117,9 @@ public final class BlockChecks {
     notYetFinal.put(block, check);
     List<Entry> vouched = own.remove(block.id().hash());
     if (vouched != null) {
-      check.result = new CheckedBlock(block.lane(), vouched, 0, Bytes.wrap(block.payload()));
+      keep(
+          check,
+          new CheckedBlock(block.lane(), vouched, new BitSet(0), Bytes.wrap(block.payload())));
     } else {
       early.add(check);
       earlyBytes += block.payload().length;
@@ -128,7 +133,7 @@ public final class BlockChecks {
       return false;
     }
     Check check = notYetFinal.get(block);
-    return check == null || check.result == null || check.result.change() != null;
+    return check == null || check.result == null || check.result.isChange();
   }
 
   /** A change of committee is sound only if it is true, and counts under these rules. */
@@ -144,6 +149,10 @@ public final class BlockChecks {
       return Prospect.UNCHECKED;
     }
     return check.result.nextUnder(rules).isPresent() ? Prospect.SOUND : Prospect.MISLEADING;
+  }
+
+  public long costOf(Block block) {
+    return costs.of(block);
   }
 
   public void onDropped(Block block) {
@@ -172,6 +181,13 @@ public final class BlockChecks {
     }
     checkSoon();
     return checks;
+  }
+
+  /** Decodes the blocks of a cut that is about to run. Any thread may. */
+  List<CheckedBlock> unpack(List<PackedBlock> blocks, Workers workers) {
+    CheckedBlock[] unpacked = new CheckedBlock[blocks.size()];
+    workers.forEach(unpacked.length, i -> unpacked[i] = blocks.get(i).unpack(verdicts));
+    return List.of(unpacked);
   }
 
   /** Forgets the checks of final cuts that will never be run. */
@@ -273,7 +289,12 @@ public final class BlockChecks {
     SwitchCertificate valid =
         SwitchCertificate.check(block.payload(), signers.committee()).orElse(null);
     return new CheckedBlock(
-        block.lane(), List.of(), Contents.NONE, valid == null ? 1 : 0, valid, null);
+        block.lane(),
+        List.of(),
+        Contents.NONE,
+        CheckedBlock.first(valid == null ? 1 : 0),
+        valid,
+        null);
   }
 
   private static CheckedBlock checkChange(Block block, Signers signers) {
@@ -284,7 +305,7 @@ public final class BlockChecks {
           block.lane(),
           List.of(),
           Contents.NONE,
-          0,
+          new BitSet(0),
           null,
           new CheckedBlock.Change(next, change.rulesMin()));
     } catch (MalformedException _) {
@@ -292,9 +313,14 @@ public final class BlockChecks {
     }
   }
 
+  private void keep(Check check, CheckedBlock checked) {
+    check.result = new PackedBlock(checked);
+    costs.onChecked(check.block, checked);
+  }
+
   private void finish(List<Check> batch, List<CheckedBlock> results) {
     for (int i = 0; i < batch.size(); i++) {
-      batch.get(i).result = results.get(i);
+      keep(batch.get(i), results.get(i));
       metrics.time(Stage.BLOCK_CHECK, loop.nowMicros() - batch.get(i).arrivedMicros);
     }
     results.forEach(onChecked);

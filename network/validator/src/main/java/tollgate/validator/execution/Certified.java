@@ -1,12 +1,14 @@
 package tollgate.validator.execution;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.crypto.Votes;
@@ -28,19 +30,22 @@ public record Certified(List<Executed> cuts, Votes votes) {
   }
 
   /** The program of each receipt, once, if it came in these cuts or the ledger has it at hand. */
-  public List<VerifiedProgram> programs(Function<Hash, Optional<VerifiedProgram>> inLedger) {
-    Map<Hash, VerifiedProgram> attached = new HashMap<>();
+  public Map<Hash, Bytes> programs(Function<Hash, Optional<VerifiedProgram>> inLedger) {
+    Map<Hash, Bytes> attached = new HashMap<>();
     Set<Hash> ran = new LinkedHashSet<>();
     for (Executed cut : cuts) {
       ran.addAll(EncodedReceipts.of(cut.applied().receipts(), Workers.NONE).programs());
       for (CheckedBlock block : cut.blocks()) {
-        block.contents().programs().forEach(it -> attached.put(it.hash(), it));
+        attached.putAll(block.contents().programs());
       }
     }
-    return ran.stream()
-        .flatMap(
-            hash -> Optional.ofNullable(attached.get(hash)).or(() -> inLedger.apply(hash)).stream())
-        .toList();
+    Map<Hash, Bytes> found = new LinkedHashMap<>();
+    for (Hash hash : ran) {
+      Optional.ofNullable(attached.get(hash))
+          .or(() -> inLedger.apply(hash).map(it -> Bytes.wrap(it.bytes())))
+          .ifPresent(code -> found.put(hash, code));
+    }
+    return found;
   }
 
   public CutRecord recordOf(int cut) {

@@ -12,27 +12,19 @@ import tollgate.protocol.Authorized;
  * @param attached its checked program, exactly when it carries the bytes
  * @param bytes the size of its encoding
  * @param bound the fuel that it reserves, or 0 if its program was unknown or does not fit it
- * @param admitted its call, which spares the ledger making it. No result depends on whether it is
- *     here
  */
 public record Entry(
-    Authorized authorized,
-    @Nullable VerifiedProgram attached,
-    int bytes,
-    long bound,
-    @Nullable Admitted admitted) {
-  /** Decoded arguments can take twenty times their bytes, so longer ones do not wait decoded. */
-  private static final int KEPT_ARGUMENT_BYTES_MAX = 512;
+    Authorized authorized, @Nullable VerifiedProgram attached, int bytes, long bound) {
 
   public Entry(Authorized authorized, @Nullable VerifiedProgram attached, int bytes) {
-    this(authorized, attached, bytes, 0, null);
+    this(authorized, attached, bytes, 0);
   }
 
-  /** The same, once its call has been made. */
+  /**
+   * The same, with its call's bound. The call can take a hundred times its bytes, and is let go.
+   */
   public Entry with(Admitted call) {
-    int argumentBytes = authorized.deployment().intent().arguments().length();
-    Admitted kept = argumentBytes <= KEPT_ARGUMENT_BYTES_MAX ? call : null;
-    return new Entry(authorized, attached, bytes, call.bound(), kept);
+    return new Entry(authorized, attached, bytes, call.bound());
   }
 
   public Hash id() {

@@ -39,6 +39,11 @@ public final class Executor {
    */
   private static final int IN_A_ROW_MAX = 4;
 
+  /**
+   * For each cut of a row, since all are decoded at once. A program can take 36 times its bytes.
+   */
+  private static final int ROW_PROGRAM_BYTES_MAX = 512 << 10;
+
   private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
     /** From the last, since checks end in about their order, and every submission asks. */
     boolean isChecked() {
@@ -57,20 +62,25 @@ public final class Executor {
     }
   }
 
-  private record Ready(Anchor anchor, List<CheckedBlock> blocks, long finalMicros) {
+  private record Ready(Anchor anchor, List<PackedBlock> blocks, long finalMicros) {
     boolean isHelpedBy(Workers workers) {
-      return workers.helpWith(blocks.stream().mapToInt(it -> it.entries().size()).sum());
+      return workers.helpWith(blocks.stream().mapToInt(PackedBlock::count).sum());
     }
 
     boolean mayEndEpoch() {
-      return blocks.stream().anyMatch(it -> it.change() != null);
+      return blocks.stream().anyMatch(PackedBlock::isChange);
     }
 
     boolean mayGoInARow(Workers workers) {
       return isHelpedBy(workers)
           && !mayEndEpoch()
-          && blocks.stream().allMatch(it -> it.certificate() == null);
+          && blocks.stream().mapToInt(PackedBlock::programBytes).sum() <= ROW_PROGRAM_BYTES_MAX
+          && blocks.stream().noneMatch(PackedBlock::isSwitch);
     }
+  }
+
+  /** Made on the worker, so that only the cuts that are running are decoded. */
+  private record Unpacked(Anchor anchor, List<CheckedBlock> blocks, long finalMicros) {
 
     CheckedCut named(Hash hash) {
       return new CheckedCut(anchor.height(), hash, anchor.cut().timeMs(), lanes(blocks));
@@ -373,19 +383,29 @@ public final class Executor {
     waiting.clear();
   }
 
-  private static Optional<Ending> endingIn(Ready cut, int rules) {
+  private static Optional<Ending> endingIn(Unpacked cut, int rules) {
     return cut.blocks().stream()
         .flatMap(block -> block.nextUnder(rules).stream())
         .findFirst()
         .map(next -> new Ending(next, cut.anchor().cut().hash()));
   }
 
-  private Executed execute(Run on, Ready cut) {
+  private Workers workersFor(Ready cut) {
+    return cut.isHelpedBy(loop.assistants()) ? loop.assistants() : Workers.NONE;
+  }
+
+  private Unpacked unpack(Ready cut) {
+    return new Unpacked(
+        cut.anchor(), checks.unpack(cut.blocks(), workersFor(cut)), cut.finalMicros());
+  }
+
+  private Executed execute(Run on, Ready ready) {
     long begunMicros = loop.nowMicros();
+    Unpacked cut = unpack(ready);
     Checkpoint previous = on.ledger().checkpoint();
     Ending ending = endingIn(cut, previous.rules()).orElse(null);
     CheckedCut next = cut.named(ending == null ? cut.anchor().cut().hash() : ending.seal());
-    Workers workers = cut.isHelpedBy(loop.assistants()) ? loop.assistants() : Workers.NONE;
+    Workers workers = workersFor(ready);
     Applied applied =
         cut.blocks().stream().anyMatch(it -> it.switchesTo(previous.rules() + 1, next.timeMs()))
             ? on.ledger().switchRulesAndApply(next, workers)
@@ -394,8 +414,9 @@ public final class Executor {
   }
 
   /** Each counts as begun when the one before was sealed, so their times add up to the job's. */
-  private List<Executed> execute(Run on, List<Ready> row, Consumer<Executed> onSealed) {
+  private List<Executed> execute(Run on, List<Ready> ready, Consumer<Executed> onSealed) {
     long begunMicros = loop.nowMicros();
+    List<Unpacked> row = ready.stream().map(this::unpack).toList();
     Checkpoint start = on.ledger().checkpoint();
     List<Executed> done = new ArrayList<>();
     on.ledger()
@@ -413,7 +434,7 @@ public final class Executor {
 
   private Executed executed(
       Run on,
-      Ready cut,
+      Unpacked cut,
       Checkpoint previous,
       Applied applied,
       @Nullable Ending ending,
@@ -455,7 +476,7 @@ public final class Executor {
       for (Entry entry : block.entries()) {
         byLane
             .computeIfAbsent(block.lane(), _ -> new ArrayList<>())
-            .add(new CheckedCut.Entry(entry.authorized(), entry.attached(), entry.admitted()));
+            .add(new CheckedCut.Entry(entry.authorized(), entry.attached()));
       }
     }
     return byLane.entrySet().stream()

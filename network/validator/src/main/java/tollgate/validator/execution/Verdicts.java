@@ -1,6 +1,7 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -78,7 +79,7 @@ public final class Verdicts {
   }
 
   /**
-   * A verdict for each, in order, with no call made yet. Together their signatures cost less.
+   * A verdict for each, in order, with no bound yet. Together their signatures cost less.
    *
    * @param read gives what {@link Deployment#read} does, by index
    */
@@ -120,25 +121,28 @@ public final class Verdicts {
     List<byte[]> encoded = new ArrayList<>();
     contents.forEach(encoded::addAll);
     Iterator<Verdict<Entry>> verdicts =
-        checkAll(encoded, i -> Deployment.read(encoded.get(i)), workers, this::withCall).iterator();
+        checkAll(encoded, i -> Deployment.read(encoded.get(i)), workers, this::withBound)
+            .iterator();
     List<CheckedBlock> checked = new ArrayList<>(blocks.size());
     for (int i = 0; i < blocks.size(); i++) {
       int count = contents.get(i).size();
       List<Entry> valid = new ArrayList<>(count);
-      for (int seen = 0; seen < count; seen++) {
+      BitSet invalid = new BitSet(0);
+      for (int place = 0; place < count; place++) {
         if (verdicts.next() instanceof Verdict.Valid<Entry>(Entry entry)) {
           valid.add(entry);
+        } else {
+          invalid.set(place);
         }
       }
       Block block = blocks.get(i);
-      checked.add(
-          new CheckedBlock(block.lane(), valid, count - valid.size(), Bytes.wrap(block.payload())));
+      checked.add(new CheckedBlock(block.lane(), valid, invalid, Bytes.wrap(block.payload())));
     }
     return checked;
   }
 
   /** A payload that cannot be read counts as one invalid entry. */
-  private static List<byte[]> entriesOf(Block block) {
+  static List<byte[]> entriesOf(Block block) {
     try {
       return Decoder.whole(block.payload(), Payload::decode);
     } catch (MalformedException _) {
@@ -146,8 +150,8 @@ public final class Verdicts {
     }
   }
 
-  /** Whether its program is at hand, or fits it, is for the ledger to say in its cut. */
-  private Entry withCall(Entry entry) {
+  /** For the doors' books. Whether its program is at hand, or fits, is for its cut to say. */
+  private Entry withBound(Entry entry) {
     Authorized authorized = entry.authorized();
     VerifiedProgram program =
         entry.attached() != null
@@ -162,21 +166,25 @@ public final class Verdicts {
   private Verdict<Entry> withProgram(
       Authorized authorized, int bytes, Function<Entry, Entry> complete) {
     Deployment deployment = authorized.deployment();
-    Optional<Bytes> attached = deployment.programBytes();
-    if (attached.isEmpty()) {
+    if (deployment.programBytes().isEmpty()) {
       return new Verdict.Valid<>(complete.apply(new Entry(authorized, null, bytes)));
     }
-    Hash hash = Hash.of(attached.get().array());
+    return programIn(deployment)
+        .then(good -> new Verdict.Valid<>(complete.apply(new Entry(authorized, good, bytes))));
+  }
+
+  /** The verdict on the program whose bytes it carries. */
+  Verdict<VerifiedProgram> programIn(Deployment deployment) {
+    Bytes attached = deployment.programBytes().orElseThrow();
+    Hash hash = Hash.of(attached.array());
     if (!hash.equals(deployment.programHash())) {
       return new Invalid.ProgramMismatch(deployment.programHash(), hash).verdict();
     }
     Remembered<VerifiedProgram> program = programs.get(hash);
     if (program == null) {
-      program = new Remembered<>(Admitted.program(deployment), attached.get().length());
+      program = new Remembered<>(Admitted.program(deployment), attached.length());
       programs.put(hash, program);
     }
-    return program
-        .verdict()
-        .then(good -> new Verdict.Valid<>(complete.apply(new Entry(authorized, good, bytes))));
+    return program.verdict();
   }
 }

@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
@@ -180,11 +181,11 @@ public final class History {
 
   /** Adds newly certified records, of which the last has votes. */
   public void extend(List<CutRecord> records) {
-    extend(records, List.of());
+    extend(records, Map.of());
   }
 
   /** The same with the programs that they ran. */
-  public void extend(List<CutRecord> records, List<VerifiedProgram> ran) {
+  public void extend(List<CutRecord> records, Map<Hash, Bytes> ran) {
     add(records, /* isRationed= */ true, () -> ran.forEach(programs::noteUse), () -> {});
   }
 

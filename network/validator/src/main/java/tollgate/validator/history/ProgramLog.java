@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
@@ -31,11 +32,11 @@ final class ProgramLog {
   }
 
   /** One in the older half is written again, so none that is in use is dropped. */
-  void noteUse(VerifiedProgram program) {
+  void noteUse(Hash hash, Bytes code) {
     Log log = log();
-    Long position = positions.get(program.hash());
-    if (position == null || log.end() - position > budgetBytes / 2 + 2L * program.bytes().length) {
-      positions.put(program.hash(), log.append(program.bytes()));
+    Long position = positions.get(hash);
+    if (position == null || log.end() - position > budgetBytes / 2 + 2L * code.length()) {
+      positions.put(hash, log.append(code.array()));
       log.flush();
       log.dropBefore(log.end() - budgetBytes);
     }

@@ -31,12 +31,13 @@ class BlockChecksTest {
   private final World world = new World(1);
   private final List<CheckedBlock> checked = new ArrayList<>();
   private final Committee committee = FakeSignatures.committee(DOMAIN, 4, List.of("here"));
+  private final Verdicts verdicts = new Verdicts(DOMAIN);
   private final BlockChecks checks =
       new BlockChecks(
           new FakeLoop(world),
           committee,
           List.of(),
-          new Verdicts(DOMAIN),
+          verdicts,
           new Metrics(),
           () -> 0,
           checked::add);
@@ -59,12 +60,29 @@ class BlockChecksTest {
     world.runFor(MOMENT_MICROS);
 
     assertThat(all)
-        .extracting(check -> check.result().invalidEntries())
+        .extracting(check -> check.result().unpack(verdicts).invalidEntries())
         .containsExactly(1, 1, 0, 2, 1);
     assertThat(all)
-        .extracting(check -> check.result().entries().stream().map(Entry::id).toList())
+        .extracting(
+            check -> check.result().unpack(verdicts).entries().stream().map(Entry::id).toList())
         .containsExactly(
             List.of(first.id()), List.of(), List.of(), List.of(second.id(), first.id()), List.of());
+  }
+
+  /** Leader and voters must agree, however far each has come with its checks. */
+  @Test
+  void aBlockCostsTheSameBeforeAndAfterItsCheck() {
+    Deployment one = deployment();
+    byte[][] sound = {one.toBytes(), deployment().toBytes()};
+    byte[][] mixed = {one.toBytes(), forge(one).toBytes(), new byte[3]};
+    List<Block> early = List.of(block(sound), block(mixed));
+
+    early.forEach(checks::onBlock);
+    world.runFor(MOMENT_MICROS);
+
+    assertThat(checked).hasSize(2);
+    assertThat(early).extracting(checks::costOf).containsOnly(600L);
+    assertThat(List.of(block(sound), block(mixed))).extracting(checks::costOf).containsOnly(600L);
   }
 
   @Test
@@ -76,7 +94,7 @@ class BlockChecksTest {
     world.runFor(MOMENT_MICROS);
 
     assertThat(abandoned.getFirst().result()).isNull();
-    assertThat(next.getFirst().result().entries()).hasSize(1);
+    assertThat(next.getFirst().result().count()).isOne();
   }
 
   @Test

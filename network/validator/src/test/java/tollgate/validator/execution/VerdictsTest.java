@@ -2,9 +2,11 @@ package tollgate.validator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -53,6 +55,35 @@ class VerdictsTest {
   }
 
   @Test
+  void aPackedBlockGivesBackWhatWasFoundAndVerifiesNothingAgain() {
+    Deployment forged = good.withSignature(KEY.publicKey(), Bytes.wrap(new byte[64]));
+    CheckedBlock checked =
+        check(
+            Payload.of(
+                List.of(
+                    forged.toBytes(),
+                    good.toBytes(),
+                    new byte[1],
+                    good.withoutProgram().toBytes())));
+    Verdicts forgetful = new Verdicts(DOMAIN);
+
+    CheckedBlock unpacked = new PackedBlock(checked).unpack(forgetful);
+
+    assertThat(forgetful.signaturesVerified()).isZero();
+    assertThat(unpacked.invalid().stream()).containsExactly(0, 2);
+    assertThat(unpacked.contents()).isEqualTo(checked.contents());
+    Function<Entry, List<Object>> found =
+        it ->
+            Arrays.asList(
+                Bytes.wrap(it.authorized().deployment().toBytes()),
+                it.attached(),
+                it.bytes(),
+                it.bound());
+    assertThat(unpacked.entries().stream().map(found))
+        .isEqualTo(checked.entries().stream().map(found).toList());
+  }
+
+  @Test
   void aPayloadPastItsLimitOrOfAnotherVersionHasNoEntries() {
     byte[] entry = good.withoutProgram().toBytes();
     byte[] later = Payload.of(List.of(entry));
@@ -75,16 +106,16 @@ class VerdictsTest {
   }
 
   @Test
-  void aCallIsMadeOnlyIfItsProgramIsAtHand() {
+  void aBoundIsKnownOnlyIfItsProgramIsAtHand() {
     byte[] byHash = Payload.of(List.of(good.withoutProgram().toBytes()));
-    assertThat(check(byHash).entries().getFirst().admitted()).isNull();
+    assertThat(check(byHash).entries().getFirst().bound()).isZero();
 
     Entry whole = check(Payload.of(List.of(good.toBytes()))).entries().getFirst();
     verdicts.findProgramsWith(_ -> Optional.of(whole.attached()));
     Entry named = check(byHash).entries().getFirst();
     assertThat(named.attached()).isNull();
-    assertThat(named.admitted().demand()).isEqualTo(whole.admitted().demand());
-    assertThat(named.bound()).isEqualTo(named.admitted().bound()).isPositive();
+
+    assertThat(named.bound()).isEqualTo(whole.bound()).isPositive();
   }
 
   @Test

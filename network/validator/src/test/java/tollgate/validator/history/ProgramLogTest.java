@@ -3,6 +3,7 @@ package tollgate.validator.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
 import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.kernel.Header;
@@ -23,9 +24,9 @@ class ProgramLogTest {
   @Test
   void aFloodStaysInTheBudgetAndDropsOnlyWhatRanLongestAgo() {
     for (int i = 1; i <= 500; i++) {
-      log.noteUse(program(i));
+      use(log, program(i));
       if (i % 10 == 1) {
-        log.noteUse(program(0));
+        use(log, program(0));
       }
       assertThat(log.find(program(0).hash())).isPresent();
     }
@@ -39,18 +40,22 @@ class ProgramLogTest {
 
   @Test
   void aTornOneIsKeptAgainWhenItNextRuns() {
-    log.noteUse(program(1));
+    use(log, program(1));
     Disk.File file = disk.open(disk.names().getFirst());
     file.truncate(file.size() - 1);
 
     ProgramLog reopened = new ProgramLog(disk, RETENTION);
     assertThat(reopened.find(program(1).hash())).isEmpty();
-    reopened.noteUse(program(1));
+    use(reopened, program(1));
     assertThat(reopened.find(program(1).hash())).contains(program(1));
   }
 
   private static VerifiedProgram program(int number) {
     Program program = new Program(Header.PLAIN, Linear.ZERO, Proc.NIL, "%500d".formatted(number));
     return (VerifiedProgram) Checker.check(ProgramCodec.encode(program));
+  }
+
+  private static void use(ProgramLog log, VerifiedProgram program) {
+    log.noteUse(program.hash(), Bytes.wrap(program.bytes()));
   }
 }

@@ -1,7 +1,9 @@
 package tollgate.sim.world;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.host.fake.FakeLoop;
+import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Executed;
 
 /**
@@ -10,10 +12,17 @@ import tollgate.validator.execution.Executed;
  *
  * @param cutMicros to run a cut, however little it holds
  * @param deploymentMicros to run each deployment in it
+ * @param signatureMicros to verify an Ed25519 signature in a block. Others take as their weight
+ *     says
  * @param taskMicros for each frame, timer and result on the loop
  */
-public record Speed(long cutMicros, long deploymentMicros, long taskMicros) {
+public record Speed(long cutMicros, long deploymentMicros, long signatureMicros, long taskMicros) {
   public static final Speed INSTANT = new Speed(0, 0, 0);
+
+  /** One that checks blocks in no time. */
+  public Speed(long cutMicros, long deploymentMicros, long taskMicros) {
+    this(cutMicros, deploymentMicros, 0, taskMicros);
+  }
 
   /**
    * A machine that can run about so many deployments a second. Choose a few hundred or fewer, since
@@ -23,10 +32,18 @@ public record Speed(long cutMicros, long deploymentMicros, long taskMicros) {
     return new Speed(1_000, Cluster.SECOND / perSecond, 20);
   }
 
+  /** The same, with a cost for checking blocks. */
+  public Speed verifying(int signaturesPerSecond) {
+    return new Speed(cutMicros, deploymentMicros, Cluster.SECOND / signaturesPerSecond, taskMicros);
+  }
+
   /** The same with only one part in so many of its cores. */
   public Speed slowedBy(double times) {
     return new Speed(
-        (long) (cutMicros * times), (long) (deploymentMicros * times), (long) (taskMicros * times));
+        (long) (cutMicros * times),
+        (long) (deploymentMicros * times),
+        (long) (signatureMicros * times),
+        (long) (taskMicros * times));
   }
 
   void applyTo(FakeLoop loop) {
@@ -40,6 +57,13 @@ public record Speed(long cutMicros, long deploymentMicros, long taskMicros) {
       case Executed cut ->
           cutMicros
               + deploymentMicros * cut.blocks().stream().mapToInt(it -> it.entries().size()).sum();
+      case List<?> all when !all.isEmpty() && all.getFirst() instanceof CheckedBlock ->
+          all.stream().mapToLong(this::microsFor).sum();
+      case CheckedBlock block ->
+          signatureMicros
+              * block.entries().stream()
+                  .mapToInt(it -> it.authorized().deployment().signatureWeight())
+                  .sum();
       case null, default -> 0;
     };
   }
