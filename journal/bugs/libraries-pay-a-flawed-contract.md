@@ -3,7 +3,7 @@
 - Ids: none
 - Status: open
 - Found by: a model, reading the records and the code of 0.8.0
-- Test: [`FlawedCalleeTest.soNoPaymentToItIsSigned`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java) is expected to fail. TypeScript has no test: it has no prover, so there is no call of which to demand the refusal
+- Test: [`FlawedCalleeTest.soNoPaymentToItIsSigned`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java) is expected to fail. TypeScript has no test, since nothing that it is given tells a sound pin from a flawed one
 - Meanwhile: run `tollgate name` on a contract before a program calls it
 
 **Seen.** A running shop has a split that waives its price, and the check of its bytes finds that. The Java library is given those bytes, and still signs a payment to it.

@@ -16,13 +16,6 @@ import tollgate.state.CheckedCut.Entry;
 /** A prize that passes the checks of {@code deploy} reaches its winner. */
 class TrustedValuesTest {
   private static final String BUG = "journal/bugs/prover-trusts-arguments-and-counters.md";
-  private static final String PRIZE =
-      """
-      param n: Int, lots: List, winner: Address
-      new claim, state in {
-        publish claim | state!(draw(payer, 500)) |
-        contract claim() = { for (@pot <- state) { %s | deposit(pot, winner) } }
-      }""";
   private static final String PICKS =
       "if (lots.length() > 0) { emit(lots.nth(n % lots.length())) }";
   private static final String DIVIDES = "if (n < 10) { emit(100 / n) }";
@@ -45,7 +38,15 @@ class TrustedValuesTest {
   }
 
   private static String outcome(String onClaim, long n) {
-    if (!(Prover.prove(PRIZE.formatted(onClaim)) instanceof Proof proof)) {
+    String source =
+        """
+        param n: Int, lots: List, winner: Address
+        new claim, state in {
+          publish claim | state!(draw(payer, 500)) |
+          contract claim() = { for (@pot <- state) { %s | deposit(pot, winner) } }
+        }"""
+            .formatted(onClaim);
+    if (!(Prover.prove(source) instanceof Proof proof)) {
       return "refused";
     }
     Exchange exchange = new Exchange(Budget.DEFAULT);

@@ -42,7 +42,8 @@ final class Twins {
     assertSame("reopened", reopened.apply(cut, workers), expected);
     int next = random.nextInt(12);
     if (next == 0) {
-      reopened = exchange.restored(storage = storage());
+      storage = storage();
+      reopened = exchange.restored(storage);
     } else if (next < 4) {
       reopened = Ledger.open(storage, reopened.save(), reopened.checkpoint(), exchange.rulebook);
     }
@@ -80,7 +81,8 @@ final class Twins {
   }
 
   private void restoreAll() {
-    reopened = exchange.restored(storage = storage());
+    storage = storage();
+    reopened = exchange.restored(storage);
     leaper = exchange.restored();
     batcher = exchange.restored(storage());
     row.clear();
