@@ -17,3 +17,5 @@ Submissions share one search, and each receipt is read once. It costs such a pay
 | Refuse a chosen nonce for every account | It breaks each bot that follows the manual |
 | Refuse it if the record is newer than the window's start | A record has no time, a new bot could not pay, and two other owners of three would still pay twice |
 | Only the ledger remembers bare ids | It forgets when the window closes. The second would then be called `expired`, which says that it is safe to pay again |
+
+What a client cannot see [is still open](twins-both-run.md).

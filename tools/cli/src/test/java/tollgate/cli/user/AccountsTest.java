@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
@@ -539,6 +541,28 @@ class AccountsTest {
       }
     }
     assertThat(lives.getLast()).doesNotHaveDuplicates().isEqualTo(lives.getFirst());
+  }
+
+  /** Bytes do not say that their nonce was chosen, so the client does not look for a twin. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/twins-both-run.md", withExceptions = AssertionError.class)
+  void twinsThatAreSentAsBytesPayOnce() throws IOException {
+    settled("account owners --from dev:55 --owner dev:56 --owner dev:57 --save either.account");
+    Window window = Window.starting(System.currentTimeMillis(), 500_000);
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Owners owners = ownersOf(55, client);
+      assertThat(
+              Stream.of(56, 57)
+                  .map(it -> new Signatory(owners, List.of(DevelopmentPurses.key(it))))
+                  .map(it -> Deployment.read(invoice(client, it, window, 1).toBytes()).orThrow())
+                  .map(it -> client.submit(it).join().fate())
+                  .filter(
+                      it ->
+                          it instanceof Fate.Final done
+                              && done.receipt().status() == Receipt.Status.EXECUTED)
+                  .count())
+          .isOne();
+    }
   }
 
   private static Owners ownersOf(int user, Client client) {
