@@ -1,25 +1,26 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
-import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.host.Log;
 
 /**
- * An unbroken run of final cuts with their blocks, for replay after a restart and for peers that
- * have fallen behind. Each takes two records, so that a cut can be read without its blocks.
+ * Final cuts with their blocks, for replay after a restart and for peers that have fallen behind. A
+ * jump leaves a hole, and what lies on either side of it is served and replayed alike, since it may
+ * be the last copy. Each cut takes two records, so that it can be read without its blocks.
  */
 final class Archive {
   private static final long SEGMENT_BYTES = 8 << 20;
@@ -34,10 +35,11 @@ final class Archive {
   }
 
   private final Log log;
-  private final List<Place> places = new ArrayList<>();
+  private final NavigableMap<Long, Place> byHeight = new TreeMap<>();
+  private final NavigableMap<Long, Place> byView = new TreeMap<>();
 
-  /** What came before a jump to a snapshot, by height. Only followers are served from it. */
-  private final NavigableMap<Long, Place> earlier = new TreeMap<>();
+  /** The lowest height of each unbroken run. */
+  private final NavigableSet<Long> runStarts = new TreeSet<>();
 
   Archive(Disk disk, Runnable onDamage) {
     List<Place> headless = new ArrayList<>(1);
@@ -59,36 +61,34 @@ final class Archive {
             onDamage);
   }
 
-  /** The lowest height held, or {@link Long#MAX_VALUE} if there is none. */
-  long lowestHeight() {
-    return places.isEmpty() ? Long.MAX_VALUE : places.getFirst().height;
+  /** Where the unbroken run begins that holds a height. */
+  Optional<Long> startOfRunAt(long height) {
+    return atHeight(height).map(_ -> runStarts.floor(height));
+  }
+
+  long newestHeight() {
+    return byHeight.isEmpty() ? 0 : byHeight.lastKey();
   }
 
   long newestView() {
-    return places.isEmpty() ? 0 : places.getLast().view();
+    return byView.isEmpty() ? 0 : byView.lastKey();
   }
 
   Optional<Place> atHeight(long height) {
-    return places.isEmpty() || height < lowestHeight() || height > places.getLast().height
-        ? Optional.empty()
-        : Optional.of(places.get((int) (height - lowestHeight())));
+    return Optional.ofNullable(byHeight.get(height));
   }
 
   Optional<Place> atView(long view) {
-    int index =
-        Collections.binarySearch(
-            places,
-            new Place(0, new Cut.Link(view, Hash.ZERO), 0, 0),
-            Comparator.comparingLong(Place::view));
-    return index < 0 ? Optional.empty() : Optional.of(places.get(index));
+    return Optional.ofNullable(byView.get(view));
   }
 
-  /** Whether a cut lies among the views that we hold, and yet is not one of ours. */
+  /** Whether a cut lies among the views of an unbroken run, and yet is not one of ours. */
   boolean excludes(Cut.Link cut) {
-    return !places.isEmpty()
-        && places.getFirst().view() <= cut.view()
-        && cut.view() <= newestView()
-        && atView(cut.view()).filter(place -> place.link.equals(cut)).isEmpty();
+    Map.Entry<Long, Place> below = byView.floorEntry(cut.view());
+    return below != null
+        && (below.getKey() == cut.view()
+            ? !below.getValue().link.equals(cut)
+            : byHeight.containsKey(below.getValue().height + 1));
   }
 
   void append(FinalCut cut) {
@@ -100,14 +100,17 @@ final class Archive {
 
   /** Stops serving heights below one, and returns the job that frees their space. */
   Runnable forgetBelow(long height) {
-    if (height <= (earlier.isEmpty() ? lowestHeight() : earlier.firstKey())) {
+    // The newest stays: it records how far finality had come on this disk.
+    Map<Long, Place> older = byHeight.headMap(Math.min(height, newestHeight()));
+    if (older.isEmpty()) {
       return () -> {};
     }
-    earlier.headMap(height).clear();
-    // The newest stays: it records how far finality had come on this disk.
-    places.subList(0, Math.clamp(height - lowestHeight(), 0, places.size() - 1)).clear();
-    long position =
-        (earlier.isEmpty() ? places.getFirst() : earlier.firstEntry().getValue()).cutPosition;
+    older.clear();
+    byView.headMap(byHeight.firstEntry().getValue().view()).clear();
+    runStarts.headSet(byHeight.firstKey()).clear();
+    runStarts.add(byHeight.firstKey());
+    // What filled a hole lies later in the log than the cuts above it.
+    long position = byHeight.values().stream().mapToLong(Place::cutPosition).min().orElseThrow();
     return () -> log.dropBefore(position);
   }
 
@@ -142,9 +145,7 @@ final class Archive {
   /** See {@link Ordering#readCuts}. */
   Supplier<List<byte[]>> readWhole(long fromHeight, long toHeight) {
     List<Optional<Place>> places =
-        LongStream.rangeClosed(fromHeight, toHeight)
-            .mapToObj(height -> atHeight(height).or(() -> Optional.ofNullable(earlier.get(height))))
-            .toList();
+        LongStream.rangeClosed(fromHeight, toHeight).mapToObj(this::atHeight).toList();
     Function<Place, byte[]> read =
         place -> new WholeCut(readCut(place), readBlocks(place)).toBytes();
     return () -> {
@@ -159,18 +160,16 @@ final class Archive {
 
   /** See {@link Ordering#keptAbove}. */
   Optional<Long> keptAbove(long height) {
-    return Optional.ofNullable(earlier.higherKey(height))
-        .or(() -> atHeight(Math.max(height + 1, lowestHeight())).map(Place::height));
+    return Optional.ofNullable(byHeight.higherKey(height));
   }
 
-  /** A jump to a snapshot breaks the run. */
   private void index(Place place) {
-    if (!places.isEmpty() && place.height != places.getLast().height + 1) {
-      places.forEach(it -> earlier.put(it.height, it));
-      earlier.tailMap(place.height).clear();
-      places.clear();
+    byHeight.put(place.height, place);
+    byView.put(place.view(), place);
+    runStarts.remove(place.height + 1);
+    if (!byHeight.containsKey(place.height - 1)) {
+      runStarts.add(place.height);
     }
-    places.add(place);
   }
 
   private static Cut decodeCut(byte[] record) {

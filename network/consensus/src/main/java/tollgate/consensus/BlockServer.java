@@ -94,7 +94,8 @@ final class BlockServer {
     if (!inMemory.blocks.isEmpty()) {
       reply(peer, new Blocks(Hop.LAST, inMemory.blocks));
     }
-    if (want.wanted().stream().anyMatch(wanted -> wanted.height() < lowestHeight())) {
+    if (want.wanted().stream()
+        .anyMatch(it -> it.height() < lowestHeight() && archive.atHeight(it.height()).isEmpty())) {
       context.peers().reply(peer, new Cuts(List.of(), lowestHeight()));
     }
     if (!shelved.isEmpty()) {
@@ -162,8 +163,10 @@ final class BlockServer {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** From here on we have every cut. We may have others below. */
   private long lowestHeight() {
-    return Math.min(archive.lowestHeight(), chain.delivered().height() + 1);
+    long delivered = chain.delivered().height();
+    return archive.startOfRunAt(delivered).orElse(delivered + 1);
   }
 
   /** As many cuts as fit in one frame. */

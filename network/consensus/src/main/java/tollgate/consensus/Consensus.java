@@ -301,6 +301,11 @@ public final class Consensus implements Ordering {
   }
 
   @Override
+  public long heldHeight() {
+    return started().heldHeight();
+  }
+
+  @Override
   public boolean isStarted() {
     return run != null;
   }

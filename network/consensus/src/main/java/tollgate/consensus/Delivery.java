@@ -50,6 +50,18 @@ final class Delivery {
     recent.clear();
   }
 
+  /** Gives the chain some of the cuts that it seeks, if our archive has them above a hole. */
+  void recall() {
+    for (Cut.Link sought : chain.missingCuts()) {
+      Optional<Archive.Place> next =
+          archive.atView(sought.view()).filter(it -> it.link().equals(sought));
+      for (int i = 0; i < AHEAD_CUTS_MAX && next.isPresent(); i++) {
+        chain.add(archive.readCut(next.get()));
+        next = archive.atHeight(next.get().height() - 1);
+      }
+    }
+  }
+
   void deliver(Consumer<FinalCut> receiver) {
     for (Cut cut = chain.nextToDeliver(); cut != null && hasRoom(); cut = chain.nextToDeliver()) {
       Optional<Archive.Place> archived = archive.atHeight(cut.height());

@@ -65,6 +65,11 @@ public interface Ordering {
     return Optional.empty();
   }
 
+  /** Right after the start: the greatest height of a cut that a voter has found on its disk. */
+  default long heldHeight() {
+    return 0;
+  }
+
   /** Says that {@link Application#nextPayload} may have something. */
   default void offer() {}
 

@@ -252,6 +252,10 @@ final class Run implements Recovery.Progress {
     return archive.keptAbove(height);
   }
 
+  long heldHeight() {
+    return chain.undelivered().mapToLong(Cut::height).reduce(archive.newestHeight(), Math::max);
+  }
+
   boolean mayVote() {
     return recovery.mayVote();
   }
@@ -327,6 +331,7 @@ final class Run implements Recovery.Progress {
     context.loop().after(TICK_MICROS, this::onTick);
     placement.onTick(context.microsSince(tickedMicros) - TICK_MICROS);
     tickedMicros = context.nowMicros();
+    delivery.recall();
     deliver();
     Standing before = recovery.standing();
     recovery.onTick(this);

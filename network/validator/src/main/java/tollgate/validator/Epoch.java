@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
@@ -42,6 +43,7 @@ import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
 import tollgate.validator.feed.KeptCuts;
+import tollgate.validator.history.OwedReceipts;
 import tollgate.validator.leap.Leaper;
 import tollgate.validator.leap.Progress;
 import tollgate.validator.leap.Spares;
@@ -82,6 +84,7 @@ final class Epoch implements Feeder.Origin {
   final Recovery recovery;
   final Leaper leaper;
   final Leaping leaping;
+  final OwedReceipts owed;
   final Spares spares;
   final ForkWatch forkWatch;
   final ForkEvidence evidence;
@@ -126,6 +129,8 @@ final class Epoch implements Feeder.Origin {
             lasting.metrics(),
             lasting.genesis().reader(),
             lasting.patient());
+    owed = new OwedReceipts(host.loop(), keeper.history);
+    owed.goOnFrom(committee.start().height());
     leaping = new Leaping(this, lasting);
     leaper = new Leaper(host.loop(), peers, lasting.progress(), lasting.metrics(), leaping);
     spares = new Spares(host.loop(), peers);
@@ -310,8 +315,20 @@ final class Epoch implements Feeder.Origin {
     lastCuts = Optional.empty();
   }
 
+  /** Reads the ordering's files, whose cuts an earlier run may have signed. */
+  void startOrdering(Anchor anchor) {
+    ordering().start(anchor);
+    owed.owe(ordering().heldHeight());
+  }
+
   void tick() {
     settleIfSaved();
+    Executor executor = lasting.executor();
+    owed.tick(
+        executor.executedHeight(),
+        () ->
+            executor.finalHeight() > executor.executedHeight()
+                || peers.linked().size() + 1 < committee.quorum());
     if (lasting.executor().ledger().isPresent()) {
       succession
           .handover()

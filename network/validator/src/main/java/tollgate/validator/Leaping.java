@@ -16,6 +16,10 @@ import tollgate.validator.snapshot.Snapshot;
 /**
  * Takes an epoch's parts through its leaps. The ordering jumps only after the last of a row, or it
  * would fetch from peers the cuts that the next one passes over.
+ *
+ * <p><b>A leap is saved before anything depends on it.</b> A jump leaves a hole in our cuts, lets
+ * the vote log forget those that were skipped, and has us sign what follows. So it waits until the
+ * landing is on the disk, and our newest saved state is always followed by an unbroken run of cuts.
  */
 final class Leaping implements Leaper.Patient {
   /** A change of 50 bytes can have a page of 4 KB copied, and this allows a third of the cache. */
@@ -29,6 +33,9 @@ final class Leaping implements Leaper.Patient {
   private @Nullable Anchor ahead;
 
   private long leftHeight;
+
+  /** Whether the jump waits only for the disk. */
+  private boolean isJumpDue;
 
   Leaping(Epoch epoch, Epoch.Lasting lasting) {
     this.epoch = epoch;
@@ -49,6 +56,16 @@ final class Leaping implements Leaper.Patient {
   /** Says that the ordering is about to jump elsewhere. */
   void forget() {
     ahead = null;
+    isJumpDue = false;
+  }
+
+  /** Call it after each save. */
+  void jumpIfDue() {
+    Anchor anchor = ahead;
+    if (anchor != null && isJumpDue && !lasting.keeper().writer.isWriting()) {
+      forget();
+      epoch.ordering().jumpTo(anchor);
+    }
   }
 
   @Override
@@ -95,6 +112,12 @@ final class Leaping implements Leaper.Patient {
         : Math.clamp(cacheBytes / CACHE_BYTES_PER_CHANGED_BYTE, 1 << 20, Integer.MAX_VALUE);
   }
 
+  /** A jump that is due goes first, or a slow disk could put it off for ever. */
+  @Override
+  public boolean mayLandAt(long height) {
+    return !isJumpDue && epoch.owed.allowSkipTo(height);
+  }
+
   @Override
   public void leap(Leap leap, CertifiedCheckpoint landing, Consumer<Leap.Result> done) {
     long before = heightForOrdering();
@@ -106,12 +129,12 @@ final class Leaping implements Leaper.Patient {
             leftHeight = before;
           }
           if (outcome.result() == Leap.Result.LANDED) {
+            epoch.owed.goOnFrom(leap.anchor().height());
             lasting.onLeap().accept(landing);
           }
-          Pin pin = outcome.pinned();
-          if (pin != null) {
-            lasting.keeper().writer.write(pin, leap.anchor(), landing);
-          }
+          outcome.pins().stream()
+              .filter(pin -> mustJump || pin.purpose() != Pin.Purpose.LANDING)
+              .forEach(pin -> lasting.keeper().writer.write(pin, leap.anchor(), landing));
           done.accept(outcome.result());
         });
   }
@@ -123,10 +146,7 @@ final class Leaping implements Leaper.Patient {
 
   @Override
   public void goOn() {
-    Anchor anchor = ahead;
-    ahead = null;
-    if (anchor != null) {
-      epoch.ordering().jumpTo(anchor);
-    }
+    isJumpDue = isMidway();
+    jumpIfDue();
   }
 }

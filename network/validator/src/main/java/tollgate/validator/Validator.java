@@ -383,7 +383,7 @@ public final class Validator implements Network.Receiver {
     if (keepsLedger) {
       Checkpoint last = before.succession.handover().orElseThrow().last();
       executor.goOn(keeper.snapshots.pinner(settings.snapshotIntervalMs(), last));
-      ordering().start(Anchor.genesis(committee()));
+      epoch.startOrdering(Anchor.genesis(committee()));
       lane.offer();
     }
   }
@@ -645,6 +645,8 @@ public final class Validator implements Network.Receiver {
     // Old receipts can wait while the core is needed to reach the present.
     boolean keepsUp = freshness.isNearPresent() && !progress.isTrailing();
     keeper.history.tick(/* mayScrub= */ keepsUp);
+    keeper.snapshots.setStalled(progress.isStalled());
+    keeper.backfill.setOwed(epoch.owed.sought(), certifier.highestKnown());
     keeper.backfill.setPaused(!progress.isLevel(executor.executedHeight()));
     keeper.backfill.setPressed(executor.waitedMicros() > Progress.LEVEL_MICROS);
     keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
@@ -671,6 +673,9 @@ public final class Validator implements Network.Receiver {
 
   private void onExecuted(Executed cut) {
     long height = cut.height();
+    if (!isFollower() && height > certifier.highestKnown()) {
+      epoch.owed.owe(height);
+    }
     epoch.succession.onExecuted(cut);
     if (cut.applied().hasCarriedWork()) {
       ordering().hurry();
@@ -697,6 +702,7 @@ public final class Validator implements Network.Receiver {
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
     keeper.keep(
         certified, certified.programs(hash -> executor.ledger().flatMap(it -> it.program(hash))));
+    epoch.owed.goOnFrom(certified.votes().ballot().number());
     publisher.publish(certified);
     epoch.succession.onCertified(certified);
     feeder.onCertified(certified.proofOf(certified.cuts().size() - 1));
@@ -714,6 +720,7 @@ public final class Validator implements Network.Receiver {
   private void onSaved() {
     metrics.count(Count.SNAPSHOTS_WRITTEN);
     epoch.settleIfSaved();
+    epoch.leaping.jumpIfDue();
   }
 
   private void onDamage(DamagedStateException damage) {
@@ -911,12 +918,13 @@ public final class Validator implements Network.Receiver {
     @Override
     public void restartAt(Anchor anchor) {
       epoch.leaping.forget();
+      epoch.owed.goOnFrom(anchor.height());
       executor.restartAt(anchor);
       certifier.restartFrom(anchor.height());
       if (ordering().isStarted()) {
         ordering().jumpTo(anchor);
       } else {
-        ordering().start(anchor);
+        epoch.startOrdering(anchor);
       }
     }
 
@@ -929,6 +937,8 @@ public final class Validator implements Network.Receiver {
     @Override
     public void dropLedger() {
       epoch.forkWatch.crossCheck();
+      // No replay will bring these receipts back, once a fetched snapshot is saved.
+      keeper.history.sync(() -> {});
       executor.uninstall();
       certifier.restartFrom(executor.executedHeight());
       freshness.forget();
@@ -964,6 +974,11 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean isLeaping() {
       return epoch.leaper.isGaining();
+    }
+
+    @Override
+    public boolean maySkipTo(long height) {
+      return epoch.owed.allowSkipTo(height);
     }
   }
 

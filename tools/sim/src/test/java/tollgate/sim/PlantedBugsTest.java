@@ -71,7 +71,10 @@ class PlantedBugsTest {
 
   @Test
   void aRequestThatIsNotCheckedAtItsEdge() throws Exception {
-    plant(CONSENSUS + "Archive.java", "places.isEmpty() || height <", "height <");
+    plant(
+        CONSENSUS + "Archive.java",
+        "byHeight.get(height)",
+        "byHeight.get((long) Math.toIntExact(height))");
     assertThat(hunt(Lie.EDGE_VALUES, "halted")).isPresent();
   }
 

@@ -310,7 +310,7 @@ public final class Executor {
           leaping = null;
           Leap.Outcome outcome = made.filter(_ -> current.equals(run)).orElse(null);
           if (outcome == null) {
-            made.map(Leap.Outcome::pinned).ifPresent(Pin::release);
+            made.ifPresent(it -> it.pins().forEach(Pin::release));
             outcome = Leap.Outcome.failed(Leap.Result.NEEDLESS);
           }
           done.accept(
@@ -321,10 +321,13 @@ public final class Executor {
 
   private Leap.Outcome make(Run on, Leap leap) {
     Leap.Result result = leap.makeIn(on.ledger(), loop.assistants());
-    return result == Leap.Result.LANDED
-        ? new Leap.Outcome(
-            result, on.pinner().apply(on.ledger()).orElse(null), on.ledger().queuedBytes())
-        : Leap.Outcome.failed(result);
+    if (result != Leap.Result.LANDED) {
+      return Leap.Outcome.failed(result);
+    }
+    List<Pin> pins = new ArrayList<>();
+    on.pinner().apply(on.ledger()).ifPresent(pins::add);
+    pins.add(Pin.of(on.ledger(), Pin.Purpose.LANDING));
+    return new Leap.Outcome(result, pins, on.ledger().queuedBytes());
   }
 
   /** Returns whether the final cuts that wait do not lead there. */

@@ -2,7 +2,6 @@ package tollgate.validator.execution;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Workers;
 import tollgate.consensus.Anchor;
 import tollgate.protocol.Checkpoint;
@@ -34,12 +33,12 @@ public record Leap(Anchor anchor, List<Checkpoint> way, ClaimedChanges changes) 
   /**
    * What came of it.
    *
-   * @param pinned the ledger as it has landed, if a snapshot is due
+   * @param pins the ledger as it has landed: for any snapshot that is due, and then for the landing
    * @param queuedBytes as {@link Ledger#queuedBytes}, if it has landed
    */
-  public record Outcome(Result result, @Nullable Pin pinned, Map<Integer, Long> queuedBytes) {
+  public record Outcome(Result result, List<Pin> pins, Map<Integer, Long> queuedBytes) {
     static Outcome failed(Result result) {
-      return new Outcome(result, null, Map.of());
+      return new Outcome(result, List.of(), Map.of());
     }
   }
 

@@ -63,7 +63,7 @@ public final class Backfill {
    */
   private record Batch(long top, @Nullable Hash wanted, Aim aim) {
     boolean isProbe() {
-      return aim == Aim.PROBE || aim == Aim.LEAD;
+      return aim == Aim.PROBE || aim == Aim.LEAD || aim == Aim.OWED;
     }
   }
 
@@ -74,6 +74,8 @@ public final class Backfill {
     GUESS,
     /** It lies lower in a gap whose top no one has, and its server says that it has it. */
     LEAD,
+    /** It lies a little above receipts that are owed, and must prove itself. */
+    OWED,
     /** It is asked of anyone, and only once. */
     PROBE
   }
@@ -104,6 +106,10 @@ public final class Backfill {
   /** The leaver that last served us, or -1. It is asked first. */
   private int testator = -1;
 
+  private Optional<Gap> owed = Optional.empty();
+  private long certifiedHeight;
+  private int owedTries;
+  private boolean mayTryOwed;
   private boolean mayAsk;
   private boolean mayHurry;
   private boolean isPaused;
@@ -168,6 +174,19 @@ public final class Backfill {
     prefetch.tick();
     fetcher.advance(0, 0);
     askIfIdle();
+  }
+
+  /**
+   * Before each tick: names the {@link OwedReceipts} that a skip waits for. They go first, and are
+   * asked for however far behind we are.
+   *
+   * @param certifiedHeight the greatest that peers are known to have
+   */
+  public void setOwed(Optional<Gap> heights, long certifiedHeight) {
+    owed = heights;
+    owedTries = heights.isEmpty() ? 0 : owedTries;
+    mayTryOwed = true;
+    this.certifiedHeight = certifiedHeight;
   }
 
   /** While it is paused it asks for no batch, though it is near the present. */
@@ -262,8 +281,34 @@ public final class Backfill {
     givenUp.removeIf(
         top -> !denialsByTop.containsKey(top) || !denialsOf(top).areComplete(peers.linked()));
     boolean isResting = isPaused || (isPressed && loop.nowMicros() < restUntilMicros);
-    if (mayAsk && !isResting && history.ration().mayFetchOld()) {
+    if (!history.ration().mayFetchOld()) {
+      return;
+    }
+    if (owed.isPresent()) {
+      askForOwed(owed.get());
+    } else if (mayAsk && !isResting) {
       sought().ifPresentOrElse(this::askUnder, this::probe);
+    }
+  }
+
+  /** Not every height has a certificate, so each try begins further above them. */
+  private void askForOwed(Gap heights) {
+    Coverage kept = history.coverage();
+    long top = kept.spanAt(heights.toHeight()).map(it -> it.low() - 1).orElse(heights.toHeight());
+    if (top < heights.fromHeight()) {
+      return;
+    }
+    Optional<Span> above =
+        kept.gapAt(top)
+            .filter(gap -> gap.toHeight() - top <= 2 * HEIGHTS_PER_CERTIFICATE)
+            .flatMap(gap -> kept.spanAt(gap.toHeight() + 1));
+    if (above.isPresent()) {
+      askUnder(above.get());
+    } else if (mayTryOwed && !peers.linked().isEmpty()) {
+      mayTryOwed = false;
+      long higher =
+          Math.min(top + (HEIGHTS_PER_CERTIFICATE >> (3 - owedTries++ % 4)), certifiedHeight);
+      ask(new Batch(Math.max(top, higher), null, Aim.OWED));
     }
   }
 
@@ -299,6 +344,7 @@ public final class Backfill {
     } else if (denials.hasLead()) {
       follow(denials.takeLead(), batch.top());
     } else if (denials.areComplete(peers.linked())
+        && owed.isEmpty()
         && !history.awaitsDisk()
         && leaversWhere(it -> !denials.hasLeaverDenied(it))
             .noneMatch(it -> patience.awaits(leavers.get(it), batch.top()))) {
@@ -472,7 +518,7 @@ public final class Backfill {
       case TOP -> !records.isEmpty();
       case LEAD ->
           !records.isEmpty() && history.isWantedUnder(batch.top(), records.getFirst().height());
-      case GUESS, PROBE -> true;
+      case GUESS, OWED, PROBE -> true;
     };
   }
 
@@ -515,6 +561,9 @@ public final class Backfill {
       List<Integer> linked = peers.linked();
       if (batch.aim() == Aim.LEAD) {
         return List.of(leadServer);
+      }
+      if (batch.aim() == Aim.OWED) {
+        return linked;
       }
       if (!batch.isProbe()) {
         return denialsOf(batch.top()).unasked(linked);

@@ -61,6 +61,9 @@ public final class Leaper {
     /** How many bytes of changes there is memory to try out. */
     int changesBytesMax();
 
+    /** Whether a leap to a height may be made just now. If not, it is asked again at each tick. */
+    boolean mayLandAt(long height);
+
     /** After one that lands, no cut need be delivered until {@link #goOn}. */
     void leap(Leap leap, CertifiedCheckpoint landing, Consumer<Leap.Result> done);
 
@@ -88,6 +91,7 @@ public final class Leaper {
   private long nextLogMicros = Long.MIN_VALUE;
   private long gainedMicros;
   private long movedMicros;
+  private long unbarredMicros;
   private long gapToBeat = Long.MAX_VALUE;
 
   public Leaper(Loop loop, Peers peers, Progress progress, Metrics metrics, Patient patient) {
@@ -198,17 +202,19 @@ public final class Leaper {
 
   private void advance() {
     fetches.stream().filter(LeapFetch::isLost).findFirst().ifPresent(this::giveUp);
-    if (making == null
-        && !isOpening()
-        && !fetches.isEmpty()
-        && fetches.getFirst().state() == LeapFetch.State.WHOLE) {
-      making = fetches.removeFirst();
-      check(making);
+    LeapFetch next = making == null && !isOpening() ? fetches.peekFirst() : null;
+    if (next == null || !next.hasRoute() || patient.mayLandAt(next.route().toHeight())) {
+      unbarredMicros = loop.nowMicros();
+      if (next != null && next.state() == LeapFetch.State.WHOLE) {
+        making = fetches.removeFirst();
+        check(making);
+      }
     }
     askIfWanted();
     // If the quorum may be waiting for us, only leaps that land are a reason not to run cuts.
     boolean isHeldUp =
-        progress.isStalled() && loop.nowMicros() - movedMicros > LeapFetch.ANSWER_MICROS;
+        (progress.isStalled() && loop.nowMicros() - movedMicros > LeapFetch.ANSWER_MICROS)
+            || loop.nowMicros() - unbarredMicros > LeapFetch.ANSWER_MICROS;
     if (!isBusy() || (isHeldUp && making == null)) {
       patient.goOn();
     }

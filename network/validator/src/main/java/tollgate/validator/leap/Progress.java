@@ -83,7 +83,7 @@ public final class Progress {
   }
 
   /** Whether certificates have stopped coming, so that the next may need our result. */
-  boolean isStalled() {
+  public boolean isStalled() {
     return heightKnownFor(OVERDUE_MICROS) == networkHeight();
   }
 

@@ -21,6 +21,17 @@
  *       that were delivered does it jump, as it does to a snapshot.
  * </ol>
  *
+ * <p>Why it loses nothing and strands no one, through any number of power cuts:
+ *
+ * <ol>
+ *   <li><b>No one skips the last copy.</b> Whoever may have signed a height has its receipts before
+ *       it skips it: see {@link tollgate.validator.history.OwedReceipts}.
+ *   <li><b>A leap is saved before consensus jumps there.</b> So a validator's newest saved state is
+ *       followed by an unbroken run of its cuts.
+ *   <li><b>If the running validators' disks can reach the present, they do.</b> Each serves and
+ *       replays all of its cuts, on both sides of a hole, and in a stall offers that newest state.
+ * </ol>
+ *
  * <p>A liar can waste one fetch, whose size and time are bounded, and is then asked last or not at
  * all. The receipts that were passed over are a gap in history, which is filled like any other.
  */

@@ -18,6 +18,8 @@ public record Pin(SavedRoot root, @Nullable LedgerView view, Purpose purpose) {
     HANDOVER,
     /** To be saved, so that a restart replays little. */
     RESTART,
+    /** The same where a leap has landed. It is saved at once, unless that height already is. */
+    LANDING,
     /** To be served from memory, to a peer who has asked. */
     LIVE
   }

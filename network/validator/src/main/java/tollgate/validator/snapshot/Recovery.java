@@ -48,6 +48,9 @@ public final class Recovery {
 
     /** Whether leaps are bringing the open ledger to the present. */
     boolean isLeaping();
+
+    /** See {@link tollgate.validator.history.OwedReceipts#allowSkipTo}. */
+    boolean maySkipTo(long height);
   }
 
   private enum State {
@@ -337,6 +340,12 @@ public final class Recovery {
       long any = search.lastResort(heightMin);
       if (any >= heightMin) {
         fetch(any);
+      } else if (search.hasWaitedForShared() && isWarningDue()) {
+        LOG.log(
+            WARNING,
+            "waiting for a peer that has %sa snapshot at height %d or above. None of the %d in reach has"
+                .formatted(
+                    state == State.RUNNING ? "the cut or " : "", heightMin, peers.linked().size()));
       }
     }
   }
@@ -345,11 +354,18 @@ public final class Recovery {
   private boolean hasRoom() {
     boolean canReplay = state == State.RUNNING && !isHistoryGone();
     boolean hasRoom = new FetchRoom(host.disk()).holds(canReplay ? 2 * patient.stateBytes() : 0);
-    if (!hasRoom && !canReplay && host.loop().nowMicros() >= nextWarningMicros) {
-      nextWarningMicros = host.loop().nowMicros() + WARNING_GAP_MICROS;
+    if (!hasRoom && !canReplay && isWarningDue()) {
       LOG.log(WARNING, "the disk has no room for the snapshot that this node needs. Make room");
     }
     return hasRoom;
+  }
+
+  private boolean isWarningDue() {
+    boolean isDue = host.loop().nowMicros() >= nextWarningMicros;
+    if (isDue) {
+      nextWarningMicros = host.loop().nowMicros() + WARNING_GAP_MICROS;
+    }
+    return isDue;
   }
 
   private boolean areDisksUseful() {
@@ -388,7 +404,7 @@ public final class Recovery {
   private void decideOn(Transfer certified) {
     if (!isFarBehind() || certified.height() <= patient.executedHeight()) {
       certified.giveUp();
-    } else if (!patient.isWritingSnapshot()) {
+    } else if (patient.maySkipTo(certified.height()) && !patient.isWritingSnapshot()) {
       makeWayFor(certified);
     }
   }

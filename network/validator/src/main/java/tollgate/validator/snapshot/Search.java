@@ -56,6 +56,10 @@ final class Search {
     return asks > (peers.isMember() ? ASKS_FOR_LIVE : 1);
   }
 
+  boolean hasWaitedForShared() {
+    return asks > ASKS_FOR_SHARED;
+  }
+
   /** The height to fetch. It may lie below {@code heightMin}, and is then of no use. */
   long best(long heightMin, long networkHeight, boolean hasLedger) {
     if (!peers.isMember()) {
@@ -88,7 +92,7 @@ final class Search {
    * gives a liar only its share of our time.
    */
   long lastResort(long heightMin) {
-    return asks > ASKS_FOR_SHARED ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
+    return hasWaitedForShared() ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
   }
 
   private static boolean isPresent(long height, long networkHeight) {

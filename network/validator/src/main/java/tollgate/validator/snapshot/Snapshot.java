@@ -15,7 +15,7 @@ import tollgate.validator.files.FramedFile;
 /**
  * A snapshot on disk: one small file that names a root in the {@link StateLog}.
  *
- * @param isOffered whether peers may fetch it. If not, it only shortens our own restart
+ * @param isOffered whether it is kept for peers. If not, they are told of it only in a stall
  */
 public record Snapshot(
     Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, boolean isOffered) {

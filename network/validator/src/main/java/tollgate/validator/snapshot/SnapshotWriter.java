@@ -24,6 +24,7 @@ public final class SnapshotWriter {
   private final Runnable onWritten;
   private final BooleanSupplier isUrgent;
   private boolean isWriting;
+  private long begunHeight;
   private @Nullable Snapshot awaitingTurn;
   private final Deque<Snapshot> next = new ArrayDeque<>();
   private final Set<Long> owedHandovers = new HashSet<>();
@@ -55,13 +56,21 @@ public final class SnapshotWriter {
     return isWriting;
   }
 
-  /** A live one is only held. While one is being written, only the newest that is offered waits. */
+  /**
+   * A live one is only held. While one is being written, only the newest that is offered waits, and
+   * the newest landing.
+   */
   public void write(Pin pin, Anchor anchor, CertifiedCheckpoint certified) {
     LedgerView view = pin.view();
+    boolean isHandover = pin.purpose() == Pin.Purpose.HANDOVER;
+    boolean isLanding = pin.purpose() == Pin.Purpose.LANDING;
     var snapshot =
-        new Snapshot(anchor, certified, pin.root(), pin.purpose() != Pin.Purpose.RESTART);
-    if (pin.purpose() == Pin.Purpose.HANDOVER) {
+        new Snapshot(
+            anchor, certified, pin.root(), isHandover || pin.purpose() == Pin.Purpose.OFFER);
+    if (isHandover) {
       owedHandovers.add(snapshot.height());
+    }
+    if (isHandover || isLanding) {
       loop.after(0, this::takeTurn);
     }
     if (view != null) {
@@ -72,6 +81,10 @@ public final class SnapshotWriter {
     } else if (snapshot.isOffered()) {
       next.removeIf(older -> !owesHandoverAt(older.height()));
       next.add(snapshot);
+    } else if (isLanding
+        && (next.isEmpty() ? begunHeight : next.getLast().height()) != snapshot.height()) {
+      next.removeIf(older -> !older.isOffered());
+      next.add(snapshot);
     }
   }
 
@@ -81,6 +94,7 @@ public final class SnapshotWriter {
    */
   private void begin(Snapshot snapshot) {
     isWriting = true;
+    begunHeight = snapshot.height();
     awaitingTurn = snapshot;
     boolean waits =
         snapshot.isOffered() && !owesHandoverAt(snapshot.height()) && !isUrgent.getAsBoolean();
@@ -99,9 +113,9 @@ public final class SnapshotWriter {
     owedHandovers.remove(written.height());
     Snapshot waiting = next.poll();
     isWriting = false;
-    onWritten.run();
     if (waiting != null) {
       begin(waiting);
     }
+    onWritten.run();
   }
 }

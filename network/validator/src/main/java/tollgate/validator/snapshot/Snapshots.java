@@ -71,6 +71,7 @@ public final class Snapshots {
   private Announcer announcer;
   private long turnMicros;
   private boolean isDiskShort;
+  private boolean isStalled;
 
   /** What was prunable before a short disk gave up its older snapshot. */
   private long sparedHeight;
@@ -147,6 +148,14 @@ public final class Snapshots {
     Arrays.setAll(liveOffers, peer -> offeredMicros[peer] < staleMicros ? 0 : liveOffers[peer]);
     inUse.values().removeIf(use -> use.untilMicros < host.loop().nowMicros());
     announcer.tick();
+  }
+
+  /**
+   * A stalled network pins no live snapshot, and the last that all saved may lie under cuts that we
+   * skipped. So our newest state is then offered too, which an unbroken run of cuts follows.
+   */
+  public void setStalled(boolean now) {
+    isStalled = now;
   }
 
   /** The height of the newest snapshot that we offer, or 0. */
@@ -329,8 +338,12 @@ public final class Snapshots {
   }
 
   private Message ourOffers(boolean asks) {
+    Stream<Long> newest = saved.newest().filter(_ -> isStalled).map(Snapshot::height).stream();
     return new Message.Offers(
-        saved.offered().reversed().stream().limit(Message.OFFERS_MAX).toList(),
+        Stream.concat(newest, saved.offered().reversed().stream())
+            .distinct()
+            .limit(Message.OFFERS_MAX)
+            .toList(),
         live.offeredHeight(),
         asks);
   }
@@ -350,7 +363,6 @@ public final class Snapshots {
   private Optional<Supplier<Bytes>> diskReader(Message.PieceRequest request, boolean isForMember) {
     return saved
         .at(request.height())
-        .filter(Snapshot::isOffered)
         .map(
             snapshot -> {
               InUse use = inUse.computeIfAbsent(snapshot.height(), _ -> new InUse());

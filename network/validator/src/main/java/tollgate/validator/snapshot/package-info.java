@@ -8,6 +8,9 @@
  *       state root. What is read from our own disk is checked against its checksum, when it is
  *       used.
  *   <li>A snapshot is offered only once it is synced, with all the history up to it.
+ *   <li>No snapshot is fetched over receipts that are {@linkplain
+ *       tollgate.validator.history.OwedReceipts owed}.
+ *   <li>In a stall the newest saved state is offered too, whatever its height.
  *   <li>Cuts are pruned only below a snapshot that a quorum offers.
  * </ul>
  */

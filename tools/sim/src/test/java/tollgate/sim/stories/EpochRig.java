@@ -58,6 +58,7 @@ import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 import tollgate.validator.epoch.Challenge;
 import tollgate.validator.feed.Following;
+import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Guest;
 
 /**
@@ -419,6 +420,25 @@ final class EpochRig {
     /** As a follower, if it has no seat in its disk's epoch. */
     void start() {
       start(null);
+    }
+
+    void startCold() {
+      start();
+      chill();
+    }
+
+    /** Like a new JVM, it runs cuts slowly until it has leapt, or for some seconds. */
+    void chill() {
+      long warmMicros = world.nowMicros() + 10 * SECOND;
+      loop.setJobMicros(
+          by ->
+              by == Loop.Worker.EXECUTE && !hasLeapt() && world.nowMicros() < warmMicros
+                  ? SECOND / 10
+                  : world.random().nextLong(100, 2_000));
+    }
+
+    boolean hasLeapt() {
+      return validator().metrics().of(Count.LEAPS) > 0;
     }
 
     void start(@Nullable CommitteeChange recovery) {

@@ -21,6 +21,7 @@ import tollgate.host.Loop.Worker;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.machine.edition.Edition;
+import tollgate.protocol.Receipt;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Follower;
 import tollgate.sim.world.Speed;
@@ -181,11 +182,20 @@ final class LeapsTest {
     rig.payFor(12);
     rig.kill(3);
     rig.payFor(10);
-    Hash id = rig.deploy(0, rig.payment()).receipt().id();
+    Receipt skipped = rig.deploy(0, rig.payment()).receipt();
+    Hash id = skipped.id();
     rig.payFor(50);
     rig.members()
         .limit(3)
-        .forEach(it -> rig.lie(it, said -> said instanceof Message.HistorySlice ? null : said));
+        .forEach(
+            it ->
+                rig.lie(
+                    it,
+                    said ->
+                        said instanceof Message.HistorySlice slice
+                                && slice.top() >= skipped.height()
+                            ? null
+                            : said));
     rig.start(3);
     rig.await("it serves", () -> rig.at(3).phase() == Phase.FILLING);
     Answer<Findings> early = rig.result(answer -> rig.at(3).intents(List.of(id), answer));

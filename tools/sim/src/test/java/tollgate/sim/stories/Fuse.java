@@ -1,0 +1,60 @@
+package tollgate.sim.stories;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import tollgate.host.Disk;
+
+/**
+ * Stops the world just before a machine's disk does some write. Appends do not count, since a power
+ * cut before the next sync loses or tears them, and neither do the vote log's syncs, which never
+ * cease.
+ */
+final class Fuse {
+  private static final Set<String> WRITES =
+      Set.of("sync", "settle", "syncNames", "rename", "delete", "truncate");
+
+  private static final class Blown extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  private long writesLeft = Long.MAX_VALUE;
+
+  Disk around(Disk disk) {
+    return around(Disk.class, disk);
+  }
+
+  /** Runs a story until it ends or has made so many writes, and returns whether it was stopped. */
+  boolean blowsIn(int writes, Runnable story) {
+    writesLeft = writes;
+    try {
+      story.run();
+      return false;
+    } catch (Blown _) {
+      return true;
+    } finally {
+      writesLeft = Long.MAX_VALUE;
+    }
+  }
+
+  private <T> T around(Class<T> type, T real) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (WRITES.contains(method.getName()) && writesLeft-- <= 0) {
+                throw new Blown();
+              }
+              try {
+                Object result = method.invoke(real, arguments);
+                return result instanceof Disk.File file
+                        && !arguments[0].toString().contains("votes-")
+                    ? around(Disk.File.class, file)
+                    : result;
+              } catch (InvocationTargetException thrown) {
+                throw thrown.getCause();
+              }
+            }));
+  }
+}

@@ -1,0 +1,116 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.stories.EpochRig.SECOND;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.protocol.CommitteeChange;
+import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.Settings;
+
+/** Leaps lose no receipt and strand no one, with default settings and every disk whole. */
+final class SkippedHeightsTest {
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("tollgate.epochSeeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theServerOfEveryonesLeapLosesPowerToo(long seed) {
+    EpochRig rig = network(seed, 4);
+    List<Machine> three = rig.machines.subList(1, 4);
+    three.forEach(Machine::losePower);
+    three.forEach(Machine::startCold);
+    rig.await("they leap", () -> three.stream().allMatch(Machine::hasLeapt));
+    rig.at(0).losePower();
+    rig.world.runFor(8 * SECOND);
+
+    rig.at(0).startCold();
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void orLosesItsDisk(long seed) {
+    EpochRig rig = network(seed, 4);
+    List<Machine> three = rig.machines.subList(1, 4);
+    three.forEach(Machine::losePower);
+    three.forEach(Machine::startCold);
+    rig.await("they leap", () -> three.stream().allMatch(Machine::hasLeapt));
+    rig.at(0).wipe(0);
+
+    rig.at(0).start();
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt(long seed) {
+    EpochRig rig = network(seed, 7);
+    rig.at(0).losePower();
+    rig.machines.subList(1, 5).forEach(it -> leapOver(rig, it, 3));
+    rig.machines.subList(5, 7).forEach(Machine::losePower);
+
+    rig.at(0).start();
+    assertGoesOn(rig);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRecoveryEndsThoughBothSurvivorsHaveLeapt(long seed) {
+    EpochRig rig = network(seed, 4);
+    rig.machines.subList(0, 2).forEach(it -> leapOver(rig, it, 8));
+    CommitteeChange recovery = rig.change(List.of(0, 1, 2, 3), 0, 1);
+    List.of(2, 3).forEach(key -> rig.at(key).wipe(0));
+
+    rig.members().forEach(it -> it.start(recovery));
+    rig.awaitEpoch(1);
+    rig.audit();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void allLeapInTurnAndThenLosePower(long seed) {
+    // So that no restart point is due in between, as when disks are slow.
+    EpochRig rig = new EpochRig(seed, 4, 4, Settings.STANDARD.withSnapshotIntervalMs(3_600_000));
+    for (Machine machine : rig.members()) {
+      rig.cutOff.set(machine.key);
+      rig.world.runFor(8 * SECOND);
+      rig.cutOff.clear();
+      machine.chill();
+      rig.await("it leaps", () -> machine.hasLeapt() && machine.validator().isReady());
+    }
+    rig.members().forEach(Machine::losePower);
+
+    rig.members().forEach(Machine::start);
+    assertGoesOn(rig);
+  }
+
+  /** A story that takes under a minute meets no snapshot that all save. */
+  static EpochRig network(long seed, int size) {
+    EpochRig rig = new EpochRig(seed, size, size, Settings.STANDARD);
+    rig.world.runFor(5 * SECOND);
+    return rig;
+  }
+
+  /** It is away for some seconds, leaps past them, and serves again. */
+  static void leapOver(EpochRig rig, Machine machine, int seconds) {
+    machine.loop().kill();
+    rig.world.runFor(seconds * SECOND);
+    machine.startCold();
+    rig.await("it leaps", machine::hasLeapt);
+    rig.await("it is ready", () -> machine.validator().isReady());
+  }
+
+  private static void assertGoesOn(EpochRig rig) {
+    rig.world.runFor(SECOND);
+    int count = rig.saved.size();
+    assertThat(rig.world.runUntil(() -> rig.saved.size() > count, 30 * SECOND))
+        .as("receipts come again")
+        .isTrue();
+    rig.audit();
+  }
+}
