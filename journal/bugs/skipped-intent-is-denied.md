@@ -9,4 +9,4 @@
 
 **Cause.** The search read history directly, and not through the rules that all other questions about history pass.
 
-**Fix.** It passes them too, and says `not-ready`. Once the receipt is there it says `pruned`, since skipped cuts are not fetched.
+**Fix.** It passes them too, and says `not-ready`. Once the receipt is there it says `pruned`, until [it has fetched the cut](skipped-cuts-were-never-fetched.md).

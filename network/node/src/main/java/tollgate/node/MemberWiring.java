@@ -140,7 +140,7 @@ final class MemberWiring implements Wiring {
       sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
     }
     List<URI> apis = files.network().validators().stream().map(NetworkFile.Seat::api).toList();
-    validator.seekLastCutsAt(apis.size(), new SourceLinks(timers, apis));
+    validator.seekCutsAt(apis.size(), new SourceLinks(timers, apis));
     validator.start();
     keepMarking(validator, mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

@@ -37,6 +37,7 @@ import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.feed.AgedCuts;
 import tollgate.validator.feed.Clearing;
+import tollgate.validator.feed.Colleagues;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Feeder;
@@ -300,7 +301,7 @@ final class Epoch implements Feeder.Origin {
         });
   }
 
-  void seekLastCutsAt(int placeCount, Challenge.Places places) {
+  void seekCutsAt(int placeCount, Challenge.Places places) {
     Consumer<List<WholeCut>> take =
         cuts -> {
           if (!isLeft) {
@@ -308,6 +309,18 @@ final class Epoch implements Feeder.Origin {
           }
         };
     lastCuts = Optional.of(new LastCuts(host, committee, placeCount, places, take));
+    lasting
+        .cuts()
+        .fillSkippedFrom(
+            new Host(orderingLoop, host.network(), host.disk(), host.random()),
+            new Colleagues(places, placeCount, peers.self(), this::hasTimeAndRoomToSpare),
+            committee);
+  }
+
+  private boolean hasTimeAndRoomToSpare() {
+    return lasting.progress().isLevel(lasting.executor().executedHeight())
+        && lasting.lane().isEasy()
+        && !lasting.clearing().givesUp(Clearing.Step.OLD_CUTS);
   }
 
   /** A leaver has no use for the last state. */

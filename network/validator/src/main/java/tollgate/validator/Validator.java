@@ -284,9 +284,12 @@ public final class Validator implements Network.Receiver {
     }
   }
 
-  /** For a member, in each epoch: see {@link tollgate.validator.epoch.LastCuts}. */
-  public void seekLastCutsAt(int placeCount, Challenge.Places places) {
-    epoch.seekLastCutsAt(placeCount, places);
+  /**
+   * For a member, in each epoch: says where to ask for {@link tollgate.validator.epoch.LastCuts},
+   * and for those that it skips.
+   */
+  public void seekCutsAt(int placeCount, Challenge.Places places) {
+    epoch.seekCutsAt(placeCount, places);
   }
 
   private boolean isChallengeMet() {
@@ -570,7 +573,7 @@ public final class Validator implements Network.Receiver {
         executor.ledger().flatMap(Ledger::storageUse),
         epoch.forkWatch.contradicted(),
         ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
-        lasting.cuts().gaps(),
+        lasting.cuts().archivesGaps(),
         lasting.cuts().isSeeking(),
         readiness.awaitsDisk());
   }

@@ -44,7 +44,7 @@ final class CutLog {
   private final Writer top = new Writer();
   private final Writer filling = new Writer();
 
-  /** An archive's, by their lowest heights. */
+  /** By their lowest heights: all of an archive's, or those that a voter has left in this run. */
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
 
   /** Gaps between these two are yet to be found. */
@@ -79,6 +79,16 @@ final class CutLog {
       top.moveTo(fromHeight);
     }
     cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
+  }
+
+  /** The same for a voter's own. Returns whether it has skipped some, which are then a gap. */
+  boolean appendOwn(long fromHeight, List<byte[]> cuts) {
+    open();
+    boolean follows = !firstHeights.isEmpty() || !top.unwritten.cuts().isEmpty();
+    boolean hasSkipped = !isArchive && follows && keepGap(top.endHeight(), fromHeight - 1);
+    finds += hasSkipped ? 1 : 0;
+    append(fromHeight, cuts);
+    return hasSkipped;
   }
 
   /** Durably adds those of the cuts that lie in gaps, since their source may then be wiped. */
@@ -200,9 +210,11 @@ final class CutLog {
     return top.endHeight();
   }
 
-  /** Deletes its oldest file, even if that is still being written. */
+  /** Deletes its oldest file, even if that is still being written, and gives up its gaps. */
   void dropOldest() {
     open();
+    gaps.clear();
+    filling.seal();
     if (firstHeights.size() == 1) {
       top.seal();
     }
@@ -213,6 +225,13 @@ final class CutLog {
 
   void pruneBelow(long height) {
     open();
+    for (Gap gap : List.copyOf(gaps.headMap(height).values())) {
+      gaps.remove(gap.fromHeight());
+      keepGap(height, gap.toHeight());
+    }
+    if (filling.file != null && filling.file.firstHeight() < height) {
+      filling.seal();
+    }
     while (firstHeights.size() > 1
         && Objects.requireNonNull(firstHeights.higher(firstHeights.first())) <= height) {
       disk.delete(CutFile.NAMES.of(firstHeights.removeFirst()));

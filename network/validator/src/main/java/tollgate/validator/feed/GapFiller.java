@@ -12,9 +12,9 @@ import tollgate.host.Loop;
 import tollgate.validator.history.Gap;
 
 /**
- * Fetches the cuts that an archive has skipped, a page at a time. A page proves itself to the
- * committee of its height, so it needs no ledger. Each source is asked for every gap from the
- * bottom up, rests, and is asked again for as long as there is one.
+ * Fetches the cuts that an archive or a voter has skipped, a page at a time. A page proves itself
+ * to the committee of its height, so it needs no ledger. Each source is asked for every gap from
+ * the bottom up, rests, and is asked again for as long as there is one.
  */
 final class GapFiller {
   private static final long LOOK_MICROS = 250_000;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -26,7 +27,7 @@ import tollgate.validator.history.Notes;
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive
  * that has sources fills it too while it votes, with the cuts that it runs. Any other voter's comes
- * from {@link AgedCuts}.
+ * from {@link AgedCuts}, and what it has skipped from the other members.
  */
 public final class KeptCuts {
   private static final long LOOK_MICROS = 250_000;
@@ -52,6 +53,7 @@ public final class KeptCuts {
   private final Notes lastRun;
 
   private final RandomGenerator random;
+  private final AtomicBoolean hasSkipped = new AtomicBoolean();
 
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
@@ -127,6 +129,20 @@ public final class KeptCuts {
    */
   public Network.Receiver fillFrom(Host reaching, int count, Committee committee) {
     keepsAll = isArchive;
+    return beginFilling(reaching, count, committee);
+  }
+
+  /**
+   * Has a voter with no sources fetch the cuts that it skips from others, until this epoch ends.
+   */
+  public void fillSkippedFrom(Host host, Colleagues others, Committee committee) {
+    if (votersFiller.isEmpty() && !isArchive) {
+      Host reaching = new Host(host.loop(), others, host.disk(), host.random());
+      others.deliverTo(beginFilling(reaching, others.count(), committee));
+    }
+  }
+
+  private Network.Receiver beginFilling(Host reaching, int count, Committee committee) {
     Sources sources = new Sources(reaching, count);
     var filler = new GapFiller(reaching, committee, sources, this, (it, _) -> sources.onLie(it));
     votersFiller = Optional.of(filler);
@@ -152,6 +168,10 @@ public final class KeptCuts {
             log.survey();
           },
           () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
+    }
+    if (!keepsAll && now >= lookMicros && (hasSkipped.getAndSet(false) || !gaps().isEmpty())) {
+      lookMicros = Long.MAX_VALUE;
+      change(() -> {}, () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
     if (keepsAll && now >= saveMicros) {
       save();
@@ -180,7 +200,11 @@ public final class KeptCuts {
   }
 
   /** The heights whose cuts an archive lacks. */
-  public List<Gap> gaps() {
+  public List<Gap> archivesGaps() {
+    return isArchive ? gaps() : List.of();
+  }
+
+  List<Gap> gaps() {
     return lacks.gaps();
   }
 
@@ -202,7 +226,7 @@ public final class KeptCuts {
   /** Says whether no source is likely to fill the gaps that are known now. */
   void setGivenUp(boolean isGivenUp) {
     findsGivenUp = isGivenUp ? finds() : 0;
-    if (isGivenUp && lacks.isSurveyed()) {
+    if (isArchive && isGivenUp && lacks.isSurveyed()) {
       unfilled.replaceWith(gaps().stream().map(KeptCuts::nameOf).toList());
     }
   }
@@ -301,7 +325,9 @@ public final class KeptCuts {
       disk.open(OWN).close();
       disk.syncNames();
     }
-    log.append(fromHeight, cuts);
+    if (log.appendOwn(fromHeight, cuts)) {
+      hasSkipped.set(true);
+    }
   }
 
   /** For the bulk worker. */

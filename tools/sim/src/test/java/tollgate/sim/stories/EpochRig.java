@@ -481,7 +481,7 @@ final class EpochRig {
             own.after(100_000, () -> answer.accept(heard.stream().findFirst()));
           };
       if (sitsIn(ours)) {
-        validator().seekLastCutsAt(ours.size(), places);
+        validator().seekCutsAt(ours.size(), places);
       } else if (Consensus.remembersVotes(EpochDisk.of(disk, ours), 0)) {
         validator().challengeMembers(own, ours.size(), places);
       }

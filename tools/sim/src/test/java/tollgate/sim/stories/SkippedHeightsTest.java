@@ -3,13 +3,18 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Hash;
 import tollgate.protocol.CommitteeChange;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.IntentSearch;
 import tollgate.validator.Settings;
+import tollgate.validator.answer.Answer;
 
 /** Leaps lose no receipt and strand no one, with default settings and every disk whole. */
 final class SkippedHeightsTest {
@@ -83,10 +88,43 @@ final class SkippedHeightsTest {
       machine.chill();
       rig.await("it leaps", () -> machine.hasLeapt() && machine.validator().isReady());
     }
+    long landed = rig.at(3).validator().executedHeight();
+    rig.world.runFor(2 * SECOND);
     rig.members().forEach(Machine::losePower);
 
+    rig.cutOff.set(0, 4);
     rig.members().forEach(Machine::start);
+    rig.world.runFor(2 * SECOND);
+    assertThat(rig.members())
+        .as("each disk leads past its own leap")
+        .allMatch(it -> it.validator().executedHeight() >= landed);
+    rig.cutOff.clear();
     assertGoesOn(rig);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void skippedCutsAreFetchedLaterThoughOneSourceLies(long seed) {
+    EpochRig rig = new EpochRig(seed, 4, 4, Settings.STANDARD.withSnapshotIntervalMs(12_000));
+    rig.at(0).feedLie = page -> Arrays.copyOf(page, page.length - 1);
+    Machine leaper = rig.at(3);
+    leapOver(rig, leaper, 8);
+    List<Hash> ids = List.copyOf(rig.saved.keySet());
+    assertThat(intentsAt(rig, leaper, ids)).contains(IntentSearch.Lack.PRUNED);
+
+    rig.world.runFor(30 * SECOND);
+    leaper.losePower();
+    leaper.start();
+    rig.awaitEpoch(0);
+    assertThat(intentsAt(rig, leaper, ids)).hasOnlyElementsOfType(IntentSearch.Found.class);
+  }
+
+  private static List<Object> intentsAt(EpochRig rig, Machine machine, List<Hash> ids) {
+    List<Answer<IntentSearch.Findings>> answers = new ArrayList<>();
+    machine.validator().intents(ids, answers::add);
+    rig.await("it answers", () -> !answers.isEmpty());
+    return List.copyOf(
+        ((Answer.Given<IntentSearch.Findings>) answers.getFirst()).value().byId().values());
   }
 
   /** A story that takes under a minute meets no snapshot that all save. */

@@ -1,0 +1,13 @@
+# A validator never fetched the cuts that it had skipped
+
+- Ids: none
+- Status: fixed
+- Found by: a model reviewer, by reading 0.8.0
+- Test: [`SkippedHeightsTest.skippedCutsAreFetchedLaterThoughOneSourceLies`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java)
+
+**How it showed.** After a leap or a fetched snapshot, it called the intents of those heights `pruned` for good. Each leap left the network a copy short.
+
+**Cause.** Only an archive noted the gaps in its log of cuts, and only one with sources filled them.
+
+**Fix.** A voter notes a gap when its aged cuts move to that log, and the archive's filler asks the other members for it, as a follower would. It does so only while it is level, has half of its time to spare, and has room.
+It does not look for gaps that an earlier run had noted and not yet filled, nor below its first cut.
