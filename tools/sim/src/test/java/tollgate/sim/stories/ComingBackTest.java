@@ -125,9 +125,9 @@ class ComingBackTest {
     rig.assertHasAllSaved(1);
   }
 
-  @Test
-  void aDiskOlderThanThePeersCutsFetchesASnapshotAndFillsTheGap() {
-    Rig rig = new Rig(4).withoutLeaps();
+  @BothWays
+  void aDiskOlderThanThePeersCutsFetchesASnapshotAndFillsTheGap(boolean leaps) {
+    Rig rig = new Rig(4).withLeaps(leaps);
     rig.payFor(6);
     MemoryDisk backup = rig.member(3).disk().copy();
     rig.payFor(40);
@@ -135,7 +135,7 @@ class ComingBackTest {
     rig.start(3);
 
     rig.assertHasAllSaved(3);
-    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertFetched(3, 1);
     assertThat(rig.at(3).status().history().low()).isZero();
   }
 

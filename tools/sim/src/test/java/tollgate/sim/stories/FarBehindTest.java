@@ -20,46 +20,50 @@ import tollgate.validator.peers.Message;
 
 /** Which snapshot a returning validator spends its time on. */
 class FarBehindTest {
-  private Rig rig = new Rig(1).withoutLeaps();
+  private Rig rig = new Rig(1).withLeaps(false);
   private long ownHeight;
 
-  @Test
-  void aRecentSnapshotIsGoneOnFrom() {
+  @BothWays
+  void aRecentSnapshotIsGoneOnFrom(boolean leaps) {
+    rig = new Rig(1).withLeaps(leaps);
     stayAway(2);
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     rig.assertHasAllSaved(0);
   }
 
-  @Test
-  void anOldSnapshotIsLeftForThePresent() {
+  @BothWays
+  void anOldSnapshotIsLeftForThePresent(boolean leaps) {
+    rig = new Rig(1).withLeaps(leaps);
     stayAway(60);
     long height = rig.at(1).status().height();
     restartSlowly();
-    rig.await("a snapshot is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+    rig.await(
+        "it skips", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) + rig.count(0, Count.LEAPS) > 0);
     assertThat(rig.at(0).status().executedHeight()).isGreaterThan(height);
     assertThat(rig.count(0, Count.CUTS)).isZero();
     rig.assertHasAllSaved(0);
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertFetched(0, 1);
     rig.kill(2);
     rig.deploy(0, rig.payment());
   }
 
   /** Twelve seconds are far fewer cuts than a quick replay would be left to run. */
-  @Test
-  void aReplayThatHardlyGainsIsLeftForThePresent() {
+  @BothWays
+  void aReplayThatHardlyGainsIsLeftForThePresent(boolean leaps) {
+    rig = new Rig(1).withLeaps(leaps);
     stayAway(12);
     rig.start(0);
     rig.member(0).loop().setJobMicros(by -> by == Worker.EXECUTE ? 40_000 : 1_000);
     rig.payFor(12);
 
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertFetched(0, 1);
     assertThat(rig.at(0).isReady()).isTrue();
     rig.assertHasAllSaved(0);
   }
 
-  @Test
-  void aQuickReplayNeedsNoFetch() {
-    rig = new Rig(1, 4, Settings.STANDARD).withoutLeaps();
+  @BothWays
+  void aQuickReplayNeedsNoFetch(boolean leaps) {
+    rig = new Rig(1, 4, Settings.STANDARD).withLeaps(leaps);
     rig.payFor(12);
     rig.kill(0);
     rig.payFor(12);

@@ -202,9 +202,9 @@ class HearsayTest {
     assertThat(rig.files(0, "snapshot-")).hasSize(2).doesNotContain(pinned);
   }
 
-  @Test
-  void onePeersSnapshotIsFetchedIfNoOneServesTheCuts() {
-    Rig rig = new Rig(1).withoutLeaps();
+  @BothWays
+  void onePeersSnapshotIsFetchedIfNoOneServesTheCuts(boolean leaps) {
+    Rig rig = new Rig(1).withLeaps(leaps);
     rig.payFor(1);
     rig.kill(0);
     rig.payFor(20);
@@ -214,7 +214,7 @@ class HearsayTest {
     rig.start(0);
 
     rig.assertHasAllSaved(0);
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isOne();
+    rig.assertFetched(0, 1);
   }
 
   private static boolean isOfHistory(byte[] frame) {

@@ -92,21 +92,21 @@ class LyingLeaderTest {
   }
 
   /** It learns of newer finalizations faster than it can fetch any one cut. */
-  @Test
-  void aRegionThatIsShownNoCutsAtAllFetchesThem() {
-    assertFetchesCuts(() -> rig.payFor(6));
+  @BothWays
+  void aRegionThatIsShownNoCutsAtAllFetchesThem(boolean leaps) {
+    assertFetchesCuts(leaps, () -> rig.payFor(6));
   }
 
   /** With no users it has no objection, so no change of leader gives it a pause to catch up in. */
-  @Test
-  void soDoesOneThatHasNoUsers() {
+  @BothWays
+  void soDoesOneThatHasNoUsers(boolean leaps) {
     IntStream others = rig.members().filter(member -> member % 4 != (leader + 1) % 4);
-    assertFetchesCuts(() -> new Payers(rig, others).payFor(12));
+    assertFetchesCuts(leaps, () -> new Payers(rig, others).payFor(12));
   }
 
   /** Leaps would keep them near though they fetched no cut. */
-  private void assertFetchesCuts(Runnable load) {
-    rig.withoutLeaps();
+  private void assertFetchesCuts(boolean leaps, Runnable load) {
+    rig.withLeaps(leaps);
     int region = (leader + 1) % 4;
     rig.cluster
         .conditions()

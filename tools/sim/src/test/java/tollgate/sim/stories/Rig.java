@@ -52,6 +52,7 @@ final class Rig {
   final List<CertifiedReceipt> saved = new ArrayList<>();
 
   int admittedCount;
+  private boolean hasLeaps = true;
 
   Rig(long seed) {
     this(seed, 4, SETTINGS);
@@ -117,10 +118,19 @@ final class Rig {
     return Genesis.of(new DevelopmentPurses(purses).balances());
   }
 
-  /** For stories of snapshots, which a leap would make needless. */
-  Rig withoutLeaps() {
-    cluster.members().forEach(Member::forgoLeaps);
+  /** They are off in stories of snapshots, which a leap would make needless. */
+  Rig withLeaps(boolean leaps) {
+    hasLeaps = leaps;
+    if (!leaps) {
+      cluster.members().forEach(Member::forgoLeaps);
+    }
     return this;
+  }
+
+  /** Asserts that a member has fetched so many snapshots, unless leaps have spared it some. */
+  void assertFetched(int member, long snapshots) {
+    assertThat(count(member, Count.SNAPSHOTS_FETCHED))
+        .isBetween(hasLeaps ? 0 : snapshots, snapshots);
   }
 
   IntStream members() {

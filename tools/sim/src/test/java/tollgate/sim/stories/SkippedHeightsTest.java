@@ -25,11 +25,7 @@ final class SkippedHeightsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void theServerOfEveryonesLeapLosesPowerToo(long seed) {
-    EpochRig rig = network(seed, 4);
-    List<Machine> three = rig.machines.subList(1, 4);
-    three.forEach(Machine::losePower);
-    three.forEach(Machine::startCold);
-    rig.await("they leap", () -> three.stream().allMatch(Machine::hasLeapt));
+    EpochRig rig = afterThreeHaveLostPowerAndLeapt(seed);
     rig.at(0).losePower();
     rig.world.runFor(8 * SECOND);
 
@@ -40,15 +36,20 @@ final class SkippedHeightsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void orLosesItsDisk(long seed) {
+    EpochRig rig = afterThreeHaveLostPowerAndLeapt(seed);
+    rig.at(0).wipe(0);
+
+    rig.at(0).start();
+    rig.audit();
+  }
+
+  private static EpochRig afterThreeHaveLostPowerAndLeapt(long seed) {
     EpochRig rig = network(seed, 4);
     List<Machine> three = rig.machines.subList(1, 4);
     three.forEach(Machine::losePower);
     three.forEach(Machine::startCold);
     rig.await("they leap", () -> three.stream().allMatch(Machine::hasLeapt));
-    rig.at(0).wipe(0);
-
-    rig.at(0).start();
-    rig.audit();
+    return rig;
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Decoder;
@@ -93,7 +94,7 @@ class SlowFetchTest {
   @Test
   @ExpectedToFail(value = "journal/bugs/slow-return.md", withExceptions = AssertionError.class)
   void oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute() {
-    assertServesInAMinute(new Rig(1, 4, Rig.SETTINGS, LARGE).withoutLeaps());
+    assertServesInAMinute(new Rig(1, 4, Rig.SETTINGS, LARGE).withLeaps(false));
   }
 
   @Test
@@ -112,9 +113,9 @@ class SlowFetchTest {
     assertThat(rig.at(0).phase().whyClosed()).isEmpty();
   }
 
-  @Test
-  void aFetchThatLeavesItFarBehindIsNotRepeatedForEver() {
-    Rig rig = wipedOnASlowCore(1, 800_000);
+  @BothWays
+  void aFetchThatLeavesItFarBehindIsNotRepeatedForEver(boolean leaps) {
+    Rig rig = wipedOnASlowCore(leaps, 1, 800_000);
     rig.payFor(120);
 
     assertThat(rig.at(0).isReady()).isTrue();
@@ -123,9 +124,9 @@ class SlowFetchTest {
 
   /** For its first 15 s each new ledger runs cuts at a third of the network's pace. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain(boolean isWiped) {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withoutLeaps();
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain(boolean isWiped, boolean leaps) {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withLeaps(leaps);
     rig.payFor(1);
     if (isWiped) {
       rig.wipe(0);
@@ -151,9 +152,9 @@ class SlowFetchTest {
   }
 
   /** Peers announce that snapshot, and by then no longer offer the live one. */
-  @Test
-  void aLongFetchOutlastsThePeersNextSnapshot() {
-    Rig rig = wipedOnASlowCore(44, 600_000);
+  @BothWays
+  void aLongFetchOutlastsThePeersNextSnapshot(boolean leaps) {
+    Rig rig = wipedOnASlowCore(leaps, 44, 600_000);
     rig.payFor(44);
 
     assertThat(rig.at(1).status().snapshotHeight()).isPositive();
@@ -161,9 +162,10 @@ class SlowFetchTest {
   }
 
   /** By its end the peers have spilled that view, and pruned every snapshot from before it. */
-  @Test
-  void aFetchOfMinutesGetsTheViewThatItBeganWith() {
-    Rig rig = new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(20_000), LARGE).withoutLeaps();
+  @BothWays
+  void aFetchOfMinutesGetsTheViewThatItBeganWith(boolean leaps) {
+    Rig rig =
+        new Rig(1, 4, Settings.STANDARD.withSnapshotIntervalMs(20_000), LARGE).withLeaps(leaps);
     rig.payFor(25);
     long height = rig.at(1).status().height();
     wipeOnASlowCore(rig, 1_500_000);
@@ -172,14 +174,18 @@ class SlowFetchTest {
     }
 
     assertThat(rig.at(1).status().height()).isGreaterThan(height + 1_200);
-    assertThat(rig.at(0).status().snapshotHeight()).isBetween(height, height + 60);
+    // A leap may since have saved a later one.
+    String first = rig.files(0, "snapshot-").getFirst();
+    long fetched = Long.parseLong(first.substring(first.lastIndexOf('-') + 1));
+    assertThat(leaps ? fetched : rig.at(0).status().snapshotHeight())
+        .isBetween(height, height + 60);
     rig.member(0).loop().setJobMicros(_ -> 1_000);
     rig.assertHasAllSaved(0);
   }
 
-  @Test
-  void aSlowFetchDoesNotCountAgainstOneAfterALaterAbsence() {
-    Rig rig = wipedOnASlowCore(1, 400_000);
+  @BothWays
+  void aSlowFetchDoesNotCountAgainstOneAfterALaterAbsence(boolean leaps) {
+    Rig rig = wipedOnASlowCore(leaps, 1, 400_000);
     rig.payFor(50);
     assertThat(rig.at(0).isReady()).isTrue();
 
@@ -187,13 +193,13 @@ class SlowFetchTest {
     rig.payFor(55);
     heal.run();
     rig.awaitReady(0);
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(2);
+    rig.assertFetched(0, 2);
   }
 
   /** A server that did all the work could turn slow once the others had let the snapshot go. */
   @Test
   void aSlowCoreStillAsksEveryServerInTurn() {
-    Rig rig = wipedOnASlowCore(1, 200_000);
+    Rig rig = wipedOnASlowCore(/* leaps= */ false, 1, 200_000);
     rig.payFor(6);
     int[] served = new int[4];
     rig.members()
@@ -256,8 +262,8 @@ class SlowFetchTest {
     rig.assertHasAllSaved(0);
   }
 
-  private static Rig wipedOnASlowCore(int secondsBefore, long chunkMicros) {
-    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withoutLeaps();
+  private static Rig wipedOnASlowCore(boolean leaps, int secondsBefore, long chunkMicros) {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE).withLeaps(leaps);
     rig.payFor(secondsBefore);
     wipeOnASlowCore(rig, chunkMicros);
     return rig;

@@ -234,18 +234,19 @@ class StateOnDiskTest {
     assertThat(stateBytes(rig)).isLessThan(before * 3 / 2);
   }
 
-  @Test
-  void aValidatorThatWasAwayFetchesOnlyWhatChanged() {
-    Rig rig = awayForLong(8);
+  @BothWays
+  void aValidatorThatWasAwayFetchesOnlyWhatChanged(boolean leaps) {
+    Rig rig = awayForLong(leaps, 8);
     rig.assertHasAllSaved(0);
 
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED)).isBetween(1L, MANY_PURSES * 40L / 500);
+    rig.assertFetched(0, 1);
+    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED))
+        .isBetween(leaps ? 0L : 1L, MANY_PURSES * 40L / 500);
   }
 
-  @Test
-  void falseChangesCostAWholeChunkAndNoMore() {
-    Rig rig = awayForLong(9);
+  @BothWays
+  void falseChangesCostAWholeChunkAndNoMore(boolean leaps) {
+    Rig rig = awayForLong(leaps, 9);
     Bytes nothingChanged = Bytes.wrap(new byte[] {2, 0});
     rig.lie(
         1,
@@ -255,7 +256,7 @@ class StateOnDiskTest {
                 : said);
     rig.assertHasAllSaved(0);
 
-    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
+    rig.assertFetched(0, 1);
     assertThat(rig.count(0, Count.DRIFTS)).isZero();
   }
 
@@ -264,8 +265,8 @@ class StateOnDiskTest {
     rig.lie(member, said -> said instanceof Message.Offers ? offers : said);
   }
 
-  private static Rig awayForLong(long seed) {
-    Rig rig = new Rig(seed, 4, Rig.SETTINGS, LARGE).withoutLeaps();
+  private static Rig awayForLong(boolean leaps, long seed) {
+    Rig rig = new Rig(seed, 4, Rig.SETTINGS, LARGE).withLeaps(leaps);
     rig.payFor(5);
     rig.kill(0);
     rig.payFor(2);
