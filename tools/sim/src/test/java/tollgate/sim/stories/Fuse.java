@@ -3,6 +3,7 @@ package tollgate.sim.stories;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import tollgate.host.Disk;
 
 /**
@@ -18,7 +19,13 @@ final class Fuse {
     private static final long serialVersionUID = 1;
   }
 
+  private final Executor stopper;
   private long writesLeft = Long.MAX_VALUE;
+
+  /** A machine that is to run on must finish its task, so {@code stopper} may put the stop off. */
+  Fuse(Executor stopper) {
+    this.stopper = stopper;
+  }
 
   Disk around(Disk disk) {
     return around(Disk.class, disk);
@@ -43,8 +50,11 @@ final class Fuse {
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, method, arguments) -> {
-              if (WRITES.contains(method.getName()) && writesLeft-- <= 0) {
-                throw new Blown();
+              if (WRITES.contains(method.getName()) && writesLeft-- == 0) {
+                stopper.execute(
+                    () -> {
+                      throw new Blown();
+                    });
               }
               try {
                 Object result = method.invoke(real, arguments);

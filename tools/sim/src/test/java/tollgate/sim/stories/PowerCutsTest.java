@@ -63,11 +63,11 @@ final class PowerCutsTest {
   void nothingIsLostAndTheNetworkGoesOn(Story story, Struck struck) {
     List<String> failures = new ArrayList<>();
     int tried = 0;
-    for (int write = (5 + 7 * struck.ordinal()) % STEP;
+    for (int write = (3 + 4 * struck.ordinal()) % STEP;
         failures.size() < FAILURES_MAX;
         write += STEP, tried++) {
       try {
-        if (!new Trial(story, write).survives(struck)) {
+        if (!new Trial(story, struck, write).survives()) {
           break;
         }
       } catch (AssertionError broken) {
@@ -82,21 +82,24 @@ final class PowerCutsTest {
   private static final class Trial {
     private final Story story;
     private final int write;
-    private final Fuse fuse = new Fuse();
+    private final Struck struck;
+    private final Fuse fuse;
     private final EpochRig rig;
     private final Machine watched;
     private @Nullable CommitteeChange change;
 
-    Trial(Story story, int write) {
+    Trial(Story story, Struck struck, int write) {
+      this.struck = struck;
       this.story = story;
       this.write = write;
       rig = SkippedHeightsTest.network(write, 4);
+      fuse = new Fuse(struck.keys.contains(WATCHED) ? Runnable::run : it -> rig.world.after(0, it));
       watched = rig.at(WATCHED);
       watched.watched = fuse::around;
     }
 
     /** Returns false if the story has fewer writes. */
-    boolean survives(Struck struck) {
+    boolean survives() {
       prepare();
       if (!fuse.blowsIn(write, this::tell)) {
         return false;
