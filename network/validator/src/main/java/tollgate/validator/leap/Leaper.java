@@ -37,7 +37,7 @@ public final class Leaper {
   /** Each from a server of its own, and beginning where the last lands. */
   private static final int FETCHES_MAX = 2;
 
-  /** A server is quick if it brings changes so many times faster than the network made them. */
+  /** A server is quick if its leap lands so many times faster than the network went that way. */
   private static final int QUICK_TIMES = 2;
 
   /** A process that has just started runs about so many in the time that a leap takes. */
@@ -92,6 +92,7 @@ public final class Leaper {
   private long gainedMicros;
   private long movedMicros;
   private long unbarredMicros;
+  private long makingMicros;
   private long gapToBeat = Long.MAX_VALUE;
 
   public Leaper(Loop loop, Peers peers, Progress progress, Metrics metrics, Patient patient) {
@@ -207,6 +208,7 @@ public final class Leaper {
       unbarredMicros = loop.nowMicros();
       if (next != null && next.state() == LeapFetch.State.WHOLE) {
         making = fetches.removeFirst();
+        makingMicros = loop.nowMicros();
         check(making);
       }
     }
@@ -337,9 +339,9 @@ public final class Leaper {
     servers.forgetFailures();
     metrics.count(Count.LEAP_FETCH_MILLIS, whole.tookMicros() / 1000);
     movedMicros = loop.nowMicros();
-    if (whole.route().spanMicros() >= QUICK_TIMES * whole.tookMicros()) {
-      servers.onQuick(whole.server);
-    }
+    // Changes that change nothing are true, and may come at once and yet take long to make.
+    long tookMicros = whole.tookMicros() + loop.nowMicros() - makingMicros;
+    servers.onLanded(whole.server, whole.route().spanMicros() >= QUICK_TIMES * tookMicros);
     long gap = progress.networkHeight() - height;
     if (gap < Math.max(gapToBeat, SNAPSHOT_GAP_HEIGHTS)) {
       gapToBeat = gap - gap / 8;

@@ -1,5 +1,6 @@
 package tollgate.validator.leap;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,12 +40,15 @@ final class Servers {
 
   private static final long LIAR_REST_MICROS = 600_000_000;
 
+  private static final int NO_ONE = -1;
+
   private final Loop loop;
   private final Peers peers;
   private final BitSet hadTurn = new BitSet();
   private final Map<Integer, Long> liedMicros = new HashMap<>();
   private final BitSet quick = new BitSet();
   private long microsPerSlice = MICROS_PER_SLICE_MIN;
+  private int lastSlow = NO_ONE;
   private int failures;
   private long pauseMicros = PAUSE_MICROS_MIN;
   private long pausedUntilMicros = Long.MIN_VALUE;
@@ -72,7 +76,11 @@ final class Servers {
     if (loop.nowMicros() < pausedUntilMicros) {
       return Optional.empty();
     }
-    List<Integer> free = usable().stream().filter(peer -> !isBusy.test(peer)).toList();
+    List<Integer> free = new ArrayList<>(usable());
+    if (free.size() > 1) {
+      free.remove((Integer) lastSlow);
+    }
+    free.removeIf(isBusy::test);
     boolean wantsNear = failures < NEAR_TURNS;
     Optional<Integer> next =
         free.stream()
@@ -99,8 +107,10 @@ final class Servers {
     hadTurn.clear(server);
   }
 
-  void onQuick(int server) {
-    quick.set(server);
+  /** One that was not quick is not asked twice running, even if no other is near. */
+  void onLanded(int server, boolean wasQuick) {
+    quick.set(server, wasQuick);
+    lastSlow = wasQuick ? NO_ONE : server;
   }
 
   void onLate() {
@@ -111,6 +121,7 @@ final class Servers {
   void onKeepingUp() {
     quick.clear();
     hadTurn.clear();
+    lastSlow = NO_ONE;
     microsPerSlice = MICROS_PER_SLICE_MIN;
   }
 

@@ -331,6 +331,30 @@ final class LeapsTest {
     assertThat(asked).containsExactly(regions.get(15));
   }
 
+  /** As when it pads them with removals of keys that do not exist. */
+  @Test
+  void theOnlyNeighbourIsNotAskedAgainAndAgainIfItsTrueChangesTakeLongToMake() {
+    rig = Rig.worldwide(1, 8, Settings.STANDARD);
+    AtomicBoolean isPadded = new AtomicBoolean();
+    rig.lie(
+        3,
+        said -> {
+          isPadded.compareAndSet(false, said instanceof Message.ChangesSlice);
+          return said;
+        });
+    rig.member(7).setSpeed(SLOW);
+    rig.member(7)
+        .loop()
+        .setJobMicros(by -> by == Worker.EXECUTE && isPadded.getAndSet(false) ? 3 * SECOND : 1_000);
+    while (rig.count(7, Count.LEAPS) == 0) {
+      rig.payFor(1);
+    }
+    rig.member(7).setSpeed(Speed.INSTANT);
+    rig.payFor(10);
+
+    assertThat(rig.at(7).isReady()).isTrue();
+  }
+
   @Test
   void silentServersDoNotKeepANeededValidatorFromRunning() {
     rig = Rig.worldwide(1, 10, Settings.STANDARD);
