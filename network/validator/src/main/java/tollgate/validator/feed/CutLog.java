@@ -39,6 +39,7 @@ final class CutLog {
 
   private final Disk disk;
   private final boolean isArchive;
+  private final Predicate<Cut> isCertified;
   private final NavigableSet<Long> firstHeights = new TreeSet<>();
   private final DamagedFiles damaged;
   private final Writer top = new Writer();
@@ -68,6 +69,7 @@ final class CutLog {
   CutLog(Disk disk, boolean isArchive, Predicate<Cut> isCertified) {
     this.disk = disk;
     this.isArchive = isArchive;
+    this.isCertified = isCertified;
     this.damaged = new DamagedFiles(disk, isCertified);
   }
 
@@ -141,13 +143,25 @@ final class CutLog {
       }
     }
     if (!gaps.isEmpty() || damaged.hasUnread()) {
-      damaged.step(
-          this::rescue,
-          () -> {
-            top.sync();
-            filling.seal();
-          });
+      rescueOn();
     }
+  }
+
+  /** For an archive that makes no survey: takes what is whole in the files that were set aside. */
+  void rescueAll() {
+    open();
+    while (damaged.hasUnread()) {
+      rescueOn();
+    }
+  }
+
+  private void rescueOn() {
+    damaged.step(
+        this::rescue,
+        () -> {
+          top.sync();
+          filling.seal();
+        });
   }
 
   /** As {@link #take}. A file that was set aside may also reach above all the others. */
@@ -243,15 +257,28 @@ final class CutLog {
       isOpen = true;
       damaged.open();
       List<Long> sealed = CutFile.NAMES.sealed(disk);
+      List<Chunk> pastDamage = new ArrayList<>();
       for (long first : CutFile.NAMES.unsealed(disk)) {
+        String name = CutFile.NAMES.of(first) + FramedFile.UNSEALED;
         // A restore may lay two copies of a file together, and sealing one would replace the other.
-        if ((isArchive && sealed.contains(first)) || !CutFile.salvage(disk, first, isArchive)) {
-          setAside(CutFile.NAMES.of(first) + FramedFile.UNSEALED);
+        boolean isWhole =
+            !(isArchive && sealed.contains(first))
+                && CutFile.salvage(disk, first, /* precious= */ true);
+        if (!isWhole && isArchive) {
+          setAside(name);
+        } else if (!isWhole) {
+          LOG.log(WARNING, name + " is damaged, and only its whole cuts stay");
+          CutFile.rescue(disk, name, isCertified, pastDamage::add);
+          CutFile.salvage(disk, first, /* precious= */ false);
         }
       }
       firstHeights.addAll(CutFile.NAMES.sealed(disk));
       newestFirstHeight = firstHeights.isEmpty() ? 0 : firstHeights.last();
       top.moveTo(firstHeights.isEmpty() ? 1 : endOf(newestFirstHeight));
+      pastDamage.forEach(this::rescue);
+      if (!pastDamage.isEmpty()) {
+        top.sync();
+      }
     }
   }
 

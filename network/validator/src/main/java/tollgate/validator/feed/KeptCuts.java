@@ -301,7 +301,9 @@ public final class KeptCuts {
 
   /** For the bulk worker: deletes the cuts below a height. Returns the first above all the rest. */
   long trim(long lowHeight) {
-    if (!isArchive) {
+    if (isArchive) {
+      log.rescueAll();
+    } else {
       log.pruneBelow(lowHeight);
     }
     return log.endHeight();

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.consensus.Cut;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
+import tollgate.host.fake.MemoryDisk;
 import tollgate.validator.files.StoreFaults;
 
 class CutLogFaultsTest extends StoreFaults {
@@ -25,6 +30,37 @@ class CutLogFaultsTest extends StoreFaults {
       hashes.add(cut.hash());
       all.add(new WholeCut(cut, List.of()).toBytes());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneBitInAVotersOpenFileCostsOnlyItsChunk(boolean isArchive) {
+    CutLog log = afterOneBadBit(isArchive);
+
+    for (int height = 11; height <= 100; height++) {
+      assertThat(log.read(height, height)).containsExactly(all.get(height));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-bit-loses-a-validators-cuts.md",
+      withExceptions = AssertionError.class)
+  void andThatChunkIsAGapToBeFilled() {
+    assertThat(afterOneBadBit(false).lacks().gaps()).isNotEmpty();
+  }
+
+  private CutLog afterOneBadBit(boolean isArchive) {
+    MemoryDisk disk = new MemoryDisk();
+    CutLog before = new CutLog(disk, isArchive, _ -> false);
+    for (int from = 1; from < 100; from += 10) {
+      before.append(from, all.subList(from, from + 10));
+      before.sync();
+    }
+    disk.corrupt(disk.names().getFirst(), 40);
+    CutLog log = new CutLog(disk, isArchive, cut -> hashes.contains(cut.hash()));
+    log.rescueAll();
+    return log;
   }
 
   @Override
