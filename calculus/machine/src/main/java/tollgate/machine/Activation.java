@@ -136,7 +136,7 @@ final class Activation implements Patterns.Slots {
    * A run that is carried learns what later cuts do, so it may not act at the time when it began.
    */
   long nowMs() {
-    return cut.has(TELLS_THE_PRESENT) ? cut.timeMs() : run.timeMs();
+    return cut.has(TELLS_THE_PRESENT) ? cut.clock().nowMsOf(run) : run.timeMs();
   }
 
   long height() {

@@ -254,7 +254,13 @@ final class Collector {
    */
   private Run startRun(Hash cause, Hash signer) {
     Run run =
-        Run.ofTimer(state.takeSerial(), cause, cut.height(), cut.timeMs(), signer, cut.timeMs());
+        Run.ofTimer(
+            state.takeSerial(),
+            cause,
+            cut.height(),
+            cut.clock().nowMs(),
+            signer,
+            cut.clock().nowMs());
     state.add(run);
     books.turnTo(run);
     cut.slice().begin(RUN_TICKS, false);

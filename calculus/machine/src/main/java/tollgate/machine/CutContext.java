@@ -24,6 +24,7 @@ final class CutContext {
   private final Precedence precedence;
   private final ExpectedCalls expectedCalls;
   private final long firstSerial;
+  private final Clock clock;
   private final Tariff tariff;
   private final Purses purses;
 
@@ -34,6 +35,7 @@ final class CutContext {
     this.tariff = tariff;
     this.purses = purses;
     this.firstSerial = state.nextSerial();
+    this.clock = new Clock(state, timeMs);
     this.slice = new Slice(meter, state);
     this.queues = new Queues(state);
     this.books = new Books(state, meter, slice, queues, deployments);
@@ -59,6 +61,10 @@ final class CutContext {
 
   long timeMs() {
     return timeMs;
+  }
+
+  Clock clock() {
+    return clock;
   }
 
   Tariff tariff() {

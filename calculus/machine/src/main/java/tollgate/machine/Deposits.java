@@ -244,6 +244,12 @@ final class Deposits {
     storage.takeDepartures().forEach(gone -> refund(discharge(gone)));
   }
 
+  /** Removes such a term, and returns its deposit for the caller to place or refund. */
+  Stack take(Term term) {
+    state.remove(term);
+    return discharge(storage.takeDepartures().getFirst());
+  }
+
   /** Has a term pay for one that takes its place, and sends the rest of its deposit home. */
   void replace(Term gone, Term heir, Run run) {
     settle(run);

@@ -37,7 +37,9 @@ public interface Elsewhere {
     throw new Fault(Fault.Reason.NO_CONTRACT, "there is no such service");
   }
 
-  /** How many of the cut's first deployments are services' messages, which must all start. */
+  /**
+   * How many of the cut's first deployments must start: services' messages, and any before them.
+   */
   default int letters() {
     return 0;
   }
@@ -47,7 +49,24 @@ public interface Elsewhere {
     return cutMs;
   }
 
-  /** When the oldest queued call to a signer's programs became final, or never. */
+  /** For how many slices a deployment that starts in this cut stays prompt. */
+  default int slicesOf(Hash deployment) {
+    return 1;
+  }
+
+  /**
+   * The time of the oldest call that may reach plain contracts and waits for a later cut, or never.
+   */
+  default long awaitedSinceMs() {
+    return Long.MAX_VALUE;
+  }
+
+  /** The time of the first cut at or after a time, of those that calls have had to wait through. */
+  default long firstCutFrom(long timeMs, long cutMs) {
+    return cutMs;
+  }
+
+  /** Under rules 8: when the oldest queued call to a signer's programs became final, or never. */
   default long awaitedSinceMs(long signer) {
     return Long.MAX_VALUE;
   }

@@ -50,7 +50,7 @@ final class ExpectedCalls {
   }
 
   boolean holds(Alarm alarm) {
-    long fromMs = cut.timeMs() - Precedence.PATIENCE_MS + 1;
+    long fromMs = cut.clock().nowMs() - Precedence.PATIENCE_MS + 1;
     return cut.has(HOLD_DEADLINES)
         && (importers.hasAny(alarm.author(), fromMs, alarm.dueMs())
             || importers.hasAny(keyOf(alarm.signer()), fromMs, alarm.dueMs()));

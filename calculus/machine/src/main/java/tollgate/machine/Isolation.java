@@ -153,7 +153,7 @@ final class Isolation {
     }
   }
 
-  /** It touches nothing of the cut's, and returns the group's pairings. */
+  /** It changes nothing of the cut's, and returns the group's pairings. */
   private byte[] runGroup(List<Trial> group) {
     State state = new State(cut.state().edition(), RecordSource.of(Map.of()), 0);
     state.begin();
@@ -163,7 +163,9 @@ final class Isolation {
     Worker worker = new Worker(own, budget, slowRuns, new Credit(own, budget, slowRuns, 0));
     for (Trial trial : group) {
       long start = own.slice().ticks();
-      Run run = Launcher.launch(trial.deployment, trial.code, own);
+      Run run =
+          Launcher.launch(
+              trial.deployment, trial.code, Launcher.timeOf(trial.deployment, cut), own);
       Report report = own.books().report();
       trial.launchTicks = own.slice().ticks() - start;
       worker.serve(run, trial.sliceTicks, false);

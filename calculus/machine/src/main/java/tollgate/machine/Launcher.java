@@ -28,19 +28,29 @@ final class Launcher {
   private Launcher() {}
 
   static Run launch(Accepted deployment, CutContext cut) {
-    return launch(deployment, cut.state().codeOf(deployment.instance().program()), cut);
+    Code code = cut.state().codeOf(deployment.instance().program());
+    return launch(deployment, code, timeOf(deployment, cut), cut);
   }
 
-  static Run launch(Accepted deployment, Code code, CutContext cut) {
+  /** The time that a deployment was given. */
+  static long timeOf(Accepted deployment, CutContext cut) {
+    return cut.purses().elsewhere().acceptedMs(deployment.id(), cut.timeMs());
+  }
+
+  static Run launch(Accepted deployment, Code code, long acceptedMs, CutContext cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
-    long acceptedMs = cut.purses().elsewhere().acceptedMs(id, cut.timeMs());
     Run run =
         Run.ofDeployment(
             serial, id, cut.height(), acceptedMs, Account.of(demand), deployment.party());
+    if (cut.has(Clock.KEEPS_ORDER) && code.profile().isIsolated()) {
+      run.isolate();
+    } else {
+      run.setSlices(cut.purses().elsewhere().slicesOf(id));
+    }
 
     Deposit deposit = deployment.deposit();
     Author author =

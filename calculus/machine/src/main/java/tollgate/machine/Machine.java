@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ public final class Machine {
     OpenCut cut =
         new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     cut.start(accepted, false, Workers.NONE);
-    return cut.close(List.of());
+    return cut.close(List.of(), _ -> false);
   }
 
   /**
@@ -129,6 +130,11 @@ public final class Machine {
       return started.size();
     }
 
+    /** Whether one of those must wait all the same, since earlier calls have yet to get a slice. */
+    public boolean hasPassedOver(Hash deployment) {
+      return scheduler.hasPassedOver(deployment);
+    }
+
     private void start(List<Accepted> accepted, boolean mayStop, Workers workers) {
       started = accepted.subList(0, scheduler.start(accepted, mayStop, workers));
     }
@@ -137,8 +143,9 @@ public final class Machine {
      * Does carried work, and stores the result.
      *
      * @param runless the ids to keep of refusals and direct calls. Each has an empty progress
+     * @param isOpen whether a deployment had yet to get its final receipt when this cut began
      */
-    public Outcome close(List<KeptId> runless) {
+    public Outcome close(List<KeptId> runless, Predicate<Hash> isOpen) {
       for (KeptId kept : runless) {
         cut.books().turnTo(kept.id());
         cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
@@ -150,7 +157,7 @@ public final class Machine {
       state.commit();
 
       cut.placeholders().settlePrograms();
-      scheduler.refund(started.size());
+      scheduler.refund(started.size(), isOpen);
       cut.placeholders().closePurses(Machine.this::held);
       state.commit();
       return outcomeOf(cut, scheduler.pacing());
@@ -172,6 +179,7 @@ public final class Machine {
     try {
       CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
       Scheduler scheduler = new Scheduler(cut, budget);
+      cut.clock().advanceTo(timeMs);
       Run run = Launcher.launch(deployment, cut);
       Runnable work = () -> scheduler.runAlone(run, cut.slice().ticks() + budget.dryRunTicks());
       if (isWayOut) {
@@ -363,9 +371,20 @@ public final class Machine {
 
   /** Whether a payer has so much carried that its next deployment must wait. */
   public boolean isBehind(Hash payer) {
-    Agenda.Backlog backlog = state.agenda().backlog(payer);
-    return backlog.promptRuns() >= budget.limits().runs().promptPerPayer()
-        || (backlog.slowRuns() > 0 && state.agenda().unshelvedTasks() > budget.carriedMax());
+    return state.agenda().backlog(payer).promptRuns() >= budget.limits().runs().promptPerPayer()
+        || isBehindItsLongRuns(payer);
+  }
+
+  /** The part of {@link #isBehind} that may last for as long as the payer's tokens do. */
+  public boolean isBehindItsLongRuns(Hash payer) {
+    return state.agenda().backlog(payer).slowRuns() > 0
+        && state.agenda().unshelvedTasks() > budget.carriedMax();
+  }
+
+  /** The time of the oldest run that may meet others and has yet to get its slice, or never. */
+  public long promptSinceMs() {
+    Run first = state.agenda().firstInLine();
+    return first == null ? Long.MAX_VALUE : Run.timeOf(first.rank());
   }
 
   /** How many more runs there is memory for, however little time there is. */
@@ -446,6 +465,7 @@ public final class Machine {
     Books books = cut.books();
     long ticks = cut.slice().ticks();
     List<Progress> progress = books.progress();
+    cut.clock().store();
     Counters counters = books.close(cut.timeMs(), cut.deposits().usage(), pacing);
     Invariant.check(counters.spent() == counters.reductions(), "tokens spent equal reductions");
     if (cut.has(Credit.SHELVES_RUNS)) {

@@ -3,6 +3,7 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,6 +26,11 @@ import tollgate.machine.value.Weight;
  * Keeps a {@link Placeholder}, and so a deposit, for each stored program, opened purse and kept id.
  */
 final class Placeholders {
+  /** An id's refund is a follow-up, and so waits for the final receipt of one that was queued. */
+  private static final Gate KEEPS_OPEN_IDS = Gate.since(9);
+
+  private static final long OPEN_ID_MS = 10_000;
+
   private record Started(Author author, Supplier<Bytes> intent, Stack deposit) {}
 
   /** A purse whose tokens are all held is open, for the merge as well as here. */
@@ -124,17 +130,33 @@ final class Placeholders {
     return Intents.unitsOf(intent.length());
   }
 
-  /** Refunds a program that is no longer stored or else an id past its time, if there is one. */
-  boolean refundNext(long timeMs) {
+  /**
+   * Refunds a program that is no longer stored or else an id past its time, if there is one.
+   *
+   * @param isOpen whether a deployment had no final receipt when this cut began
+   */
+  boolean refundNext(long timeMs, Predicate<Hash> isOpen) {
     Subject program = state.directory().takeReleased();
     Subject released = program != null ? program : state.directory().idKeptUntilBefore(timeMs);
     if (program != null) {
       state.reserves().setWayOut(program.id().w3(), 0);
     }
-    if (released != null) {
+    if (program == null && released != null && state.edition().has(KEEPS_OPEN_IDS)) {
+      refundOrKeep(Objects.requireNonNull(state.directory().placeholder(released)), timeMs, isOpen);
+    } else if (released != null) {
       remove(released);
     }
     return released != null;
+  }
+
+  private void refundOrKeep(Placeholder id, long timeMs, Predicate<Hash> isOpen) {
+    Stack deposit = deposits.take(id);
+    if (deposit.runCount() > 0 && isOpen.test(deposit.run(0).source())) {
+      Subject later = Subject.id(deposit.run(0).source(), timeMs + OPEN_ID_MS);
+      deposits.add(new Placeholder(state.takeSerial(), later, id.units()), deposit);
+    } else {
+      deposits.refund(deposit);
+    }
   }
 
   /**

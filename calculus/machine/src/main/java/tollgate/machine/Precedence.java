@@ -104,8 +104,8 @@ final class Precedence {
 
   /** Whether a timer's time has come. One that was set for now waits for the next cut. */
   boolean isDue(Alarm alarm) {
-    return alarm.dueMs() < cut.timeMs()
-        || (alarm.dueMs() == cut.timeMs() && alarm.serial() < cut.firstSerial());
+    return alarm.dueMs() < cut.clock().nowMs()
+        || (alarm.dueMs() == cut.clock().nowMs() && alarm.serial() < cut.clock().firstSerial());
   }
 
   /** Whether an earlier run has yet to get its slice. It may call anyone, so every timer waits. */
@@ -115,14 +115,14 @@ final class Precedence {
 
   /** The latest time whose timers may fire. */
   long unheldUntilMs() {
-    return Math.min(timeOf(agenda.firstPrompt()), timeOf(agenda.firstWaiting()));
+    return Math.min(timeOf(agenda.firstInLine()), timeOf(agenda.firstWaiting()));
   }
 
   /** A run that waits behind others' work, and that a due timer now waits for. */
   @Nullable Run overdue() {
     Run first = agenda.firstWaiting();
     Alarm later = first == null ? null : timetable.from(Alarm.at(Run.timeOf(first.rank()) + 1));
-    return later != null && later.dueMs() <= cut.timeMs() ? first : null;
+    return later != null && later.dueMs() <= cut.clock().nowMs() ? first : null;
   }
 
   /** The task in its author's queue that a due timer waits for. */
@@ -151,7 +151,7 @@ final class Precedence {
     }
     Task earlier = ifBefore(agenda.first(author, Tier.SHORT), rank, serial);
     long waitingSinceMs = Run.timeOf(earlier == null ? rank : agenda.runOf(earlier).rank());
-    if (last == Tier.SHORT || cut.timeMs() - waitingSinceMs >= patienceMs) {
+    if (last == Tier.SHORT || cut.clock().nowMs() - waitingSinceMs >= patienceMs) {
       return earlier;
     }
     underWay = agenda.first(author, Tier.LONG_UNDER_WAY);
@@ -176,6 +176,6 @@ final class Precedence {
   }
 
   private long timeOf(@Nullable Run run) {
-    return run == null ? cut.timeMs() : Run.timeOf(run.rank());
+    return run == null ? cut.clock().nowMs() : Run.timeOf(run.rank());
   }
 }

@@ -52,9 +52,9 @@ final class Rendezvous {
       // Its now() is when it arrives. If that were long past, it would wait for no call under way.
       boolean isOverdue =
           cut.has(Absence.IS_CHECKED)
-              && continuation.deadlineMs() < cut.timeMs()
+              && continuation.deadlineMs() < cut.clock().nowMs()
               && continuation.site().asksForNow();
-      return (isOverdue ? continuation.until(cut.timeMs()) : continuation)
+      return (isOverdue ? continuation.until(cut.clock().nowMs()) : continuation)
           .as(cut.state().takeSerial());
     }
     return cut.has(Arrival.SEARCHES_GO_ON)

@@ -1,8 +1,13 @@
 package tollgate.machine;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
@@ -51,6 +56,12 @@ final class Scheduler {
   private final Bucket timerWork;
   private final Bucket slowWork;
   private final long busyTicks;
+  private final Set<Hash> passedOver = new HashSet<>();
+
+  /** The time of the oldest call that this cut leaves unstarted, or else its own. */
+  private long awaitedMs;
+
+  private boolean hasFired;
 
   Scheduler(CutContext cut, Budget budget) {
     Pacing pacing = cut.state().counters().pacing();
@@ -80,7 +91,11 @@ final class Scheduler {
     cut.ceiling().reserve(accepted);
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
-    fireFirstTimers();
+    awaitedMs = Math.min(cut.timeMs(), cut.purses().elsewhere().awaitedSinceMs());
+    passTime(Math.min(awaitedMs, firstTimeIn(accepted)));
+    if (!hasFired) {
+      fireFirstTimers();
+    }
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     long endTicks =
         mayStop
@@ -101,6 +116,7 @@ final class Scheduler {
       startAll(
           accepted.subList(started, end),
           Arrays.copyOfRange(slices, started, end),
+          mayStop ? sure - started : Integer.MAX_VALUE,
           spareTicks,
           mayStop && cut.has(STOPS_WHEN_OVERRUN)
               ? endTicks + budget.limits().size().headroomTicks()
@@ -108,11 +124,66 @@ final class Scheduler {
           workers);
       started = end;
     }
+    awaitedMs = Math.min(awaitedMs, firstTimeIn(accepted.subList(started, slices.length)));
     return started;
+  }
+
+  boolean hasPassedOver(Hash deployment) {
+    return !passedOver.isEmpty() && passedOver.contains(deployment);
+  }
+
+  /** Of those that may meet others, which are in the order of their times. */
+  private long firstTimeIn(List<Accepted> accepted) {
+    return accepted.stream()
+        .filter(this::isInLine)
+        .mapToLong(it -> Launcher.timeOf(it, cut))
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isInLine(Accepted deployment) {
+    return cut.has(Clock.KEEPS_ORDER)
+        && !cut.state().codeOf(deployment.instance().program()).profile().isIsolated();
+  }
+
+  /**
+   * Moves the {@link Clock} on to a time, and fires the timers on the way. Returns false if it has
+   * to stop at that of a run which this cut cannot give its slice.
+   */
+  private boolean passTime(long untilMs) {
+    Clock clock = cut.clock();
+    while (clock.nowMs() < untilMs) {
+      servePrompt(0, agenda::firstInLine);
+      Run first = agenda.firstInLine();
+      long stopMs = first == null ? untilMs : Math.min(untilMs, Run.timeOf(first.rank()));
+      if (stopMs <= clock.nowMs()) {
+        return false;
+      }
+      clock.advanceTo(Math.min(stopMs, nextTimersMs()));
+      if (hasFired) {
+        fireTimers(timerWork);
+      } else {
+        fireFirstTimers();
+      }
+    }
+    return true;
+  }
+
+  /** The time at which the next timers fire. No call waits for those that a cut has no work for. */
+  private long nextTimersMs() {
+    long dueMs = cut.state().space().timetable().nextDueMs().orElse(Long.MAX_VALUE);
+    boolean mayFire = !hasFired || (timerWork.ticks() > 0 && hasTimeToCarry());
+    return mayFire && dueMs >= cut.clock().nowMs() && dueMs < cut.timeMs()
+        ? cut.purses()
+            .elsewhere()
+            .firstCutFrom(Math.max(dueMs, cut.clock().nowMs() + 1), cut.timeMs())
+        : cut.timeMs();
   }
 
   /** Gives what is left of the cut to the work that goes on. */
   void finish(List<Accepted> started) {
+    Run last = agenda.lastInLine();
+    passTime(last == null ? awaitedMs : Math.max(awaitedMs, Run.timeOf(last.rank())));
     servePrompt(0);
     serveLongArrivals(started);
     fireTimers(timerWork);
@@ -132,11 +203,11 @@ final class Scheduler {
   }
 
   /** Refunds programs and ids that have gone. Thousands can go at once, so it is paced. */
-  void refund(int deployments) {
+  void refund(int deployments, Predicate<Hash> isOpen) {
     int sure = REFUNDS_MIN + deployments / DEPLOYMENTS_PER_REFUND;
     for (int count = 0; count < sure || (timerWork.ticks() > 0 && hasTimeToCarry()); count++) {
       long start = slice.pacedTicks();
-      if (!cut.placeholders().refundNext(cut.timeMs())) {
+      if (!cut.placeholders().refundNext(cut.timeMs(), isOpen)) {
         return;
       }
       timerWork.spend(count < sure ? 0 : Math.max(1, slice.pacedTicks() - start));
@@ -166,18 +237,29 @@ final class Scheduler {
   /**
    * Gives each deployment its first slice. Each may overrun that by a heavy term, so past some
    * ticks the rest are only launched, and are the next cut's first work.
+   *
+   * @param sure so many of the first are launched even if their time has not come
    */
   private void startAll(
-      List<Accepted> accepted, long[] slices, long spareTicks, long ticksMax, Workers workers) {
+      List<Accepted> accepted,
+      long[] slices,
+      int sure,
+      long spareTicks,
+      long ticksMax,
+      Workers workers) {
     Isolation isolation = new Isolation(cut, budget);
     Isolation.@Nullable Trial[] trials = isolation.run(accepted, slices, spareTicks, workers);
     for (int i = 0; i < slices.length; i++) {
       Isolation.Trial trial = trials[i];
       long served = trial == null ? 0 : trial.servedTicks();
-      if (trial == null || !isolation.adopt(trial)) {
+      boolean isEarly = trial == null && isEarly(accepted.get(i));
+      if (isEarly && i >= sure) {
+        passedOver.add(accepted.get(i).id());
+        awaitedMs = Math.min(awaitedMs, Launcher.timeOf(accepted.get(i), cut));
+      } else if (trial == null || !isolation.adopt(trial)) {
         Run run = Launcher.launch(accepted.get(i), cut);
         long start = slice.ticks();
-        worker.serve(run, committedTicks() < ticksMax ? slices[i] - served : 0, false);
+        worker.serve(run, !isEarly && committedTicks() < ticksMax ? slices[i] - served : 0, false);
         served += slice.ticks() - start;
         cut.expectedCalls().note(run, accepted.get(i).imports());
       }
@@ -185,20 +267,33 @@ final class Scheduler {
     }
   }
 
-  /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
+  /** Whether the clock cannot be brought to a deployment's time. */
+  private boolean isEarly(Accepted deployment) {
+    return isInLine(deployment)
+        && !(passedOver.isEmpty() && passTime(Launcher.timeOf(deployment, cut)));
+  }
+
   private void servePrompt(long ticksKept) {
+    servePrompt(ticksKept, agenda::firstPrompt);
+  }
+
+  /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
+  private void servePrompt(long ticksKept, Supplier<@Nullable Run> oldest) {
     while (promptWork.ticks() > Math.max(0, ticksKept) && committedTicks() < fullTicks()) {
       Run overdue = cut.precedence().overdue();
-      Run run = agenda.firstPrompt();
+      Run run = oldest.get();
       if (overdue != null && (run == null || overdue.rank() <= run.rank())) {
         slowRuns.move(overdue, Run.Standing.URGENT);
         run = overdue;
       }
-      if (run == null) {
+      if (run == null || (!run.isIsolated() && Run.timeOf(run.rank()) > cut.clock().nowMs())) {
         return;
       }
       long start = slice.ticks();
-      worker.serve(run, budget.sliceTicks(), false);
+      if (!worker.serve(run, budget.sliceTicks(), false) && run.slices() > 1) {
+        // Its next part cannot be divided.
+        worker.serve(run, run.slices() * budget.sliceTicks(), false);
+      }
       promptWork.spend(Math.max(1, slice.ticks() - start));
     }
   }
@@ -238,6 +333,7 @@ final class Scheduler {
   }
 
   private void fireFirstTimers() {
+    hasFired = true;
     boolean mayOverdraw = cut.has(TIMERS_PASS_OVERRUNS) && timerWork.ticks() > -OVERDRAFT_TICKS_MAX;
     long sureTicks = Math.min(budget.sliceTicks(), Budget.ticks(budget.carryWork()));
     long advance = mayOverdraw ? Math.max(0, sureTicks - timerWork.ticks()) : 0;

@@ -39,6 +39,7 @@ public record WayOut(Accepted call, long freeUnits) {
     State state = cut.state();
     Deposits deposits = cut.deposits();
     long startTicks = cut.slice().ticks();
+    cut.clock().advanceTo(Launcher.timeOf(call, cut));
     Run run = Launcher.launch(call, cut);
     long before = deposits.usage().keptUnits();
     long endTicks = cut.slice().ticks() + SLICES * budget.sliceTicks();

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.flow.Outlets.Reach;
 import tollgate.machine.value.Author;
@@ -14,7 +15,7 @@ import tollgate.machine.value.Profile;
 
 /**
  * Tells whether a run could outlast its first slice on its way to a contract with deadlines. Only a
- * run within that slice is sure of its place, so others' calls would decide whether it was in time.
+ * run that is still prompt is sure of its place, so such a one gets more slices, or is refused.
  */
 public final class Ways {
   public static final Gate ARE_KNOWN = Gate.since(8);
@@ -24,7 +25,42 @@ public final class Ways {
   /** It leaves some of the slice for the caller's own steps. */
   private static final long RELAY_TICKS_MAX = TICKS_MAX * 7 / 8;
 
+  /** A call that may need more than a slice before it sends keeps its place for so many. */
+  public static final int SLICES_MAX = 16;
+
+  /** How much work a call may do before it sends. */
+  public enum Limit {
+    /** A slice, with the most that its largest argument could cost at each use. */
+    SLICE,
+    /**
+     * As much as a direct call. What values cost is left out, since that estimate is far too high.
+     */
+    SLICES;
+
+    /** The one past which some rules refuse a call. */
+    public static Limit of(Edition edition) {
+      return edition.has(Clock.KEEPS_ORDER) ? SLICES : SLICE;
+    }
+
+    private long ticksMax() {
+      return this == SLICE ? TICKS_MAX : SLICES_MAX * TICKS_MAX;
+    }
+
+    private long ticksOf(Need need, Detour detour) {
+      return need.ticksOf(
+          this == SLICE ? detour : new Detour(detour.loop(), detour.checkTicks(), 0));
+    }
+  }
+
   private Ways() {}
+
+  /** For how many slices a deployment keeps its place. */
+  public static int slicesOf(Need need, List<Publication> imports) {
+    boolean isSlow =
+        lateReachOf(need, Limit.SLICE) != Reach.NONE
+            || imports.stream().anyMatch(it -> mayBeLate(need, it, Limit.SLICE));
+    return isSlow ? SLICES_MAX : 1;
+  }
 
   /**
    * Whether a deployment could be late on its way through one of its imports. All of its steps
@@ -32,16 +68,16 @@ public final class Ways {
    * always make it short enough, since no such import {@linkplain #makesCallersLate has a dear
    * name}.
    */
-  public static boolean mayBeLate(Need need, Publication imported) {
+  public static boolean mayBeLate(Need need, Publication imported, Limit limit) {
     Onward onward = imported.author().onward();
     boolean isRelayed = onward != null && onward.isTimed();
-    long ownTicks = need.ticksOf(need.profile().detour());
+    long ownTicks = limit.ticksOf(need, need.profile().detour());
     long allSteps = Detour.ticksOf(need.instance().bound());
     long ticks =
         isRelayed || need.profile().passesAnImportOn()
             ? Math.max(ownTicks, allSteps + need.profile().detour().checkTicks())
             : ownTicks;
-    return ticks + checkTicksIn(imported) > TICKS_MAX && leadsToDeadlines(imported);
+    return ticks + checkTicksIn(imported) > limit.ticksMax() && leadsToDeadlines(imported);
   }
 
   /**
@@ -53,11 +89,11 @@ public final class Ways {
     return onward != null && onward.isTimed() && hasDearName(need, onward.checkTicks());
   }
 
-  /** Where else than to its imports a deployment may send once its first slice is over. */
-  public static Reach lateReachOf(Need need) {
+  /** Where else than to its imports a deployment may send once it is past a limit. */
+  public static Reach lateReachOf(Need need, Limit limit) {
     Profile profile = need.profile();
-    return ifLate(need, profile.outlets().ofRoot(), profile.rootWork())
-        .or(ifLate(need, profile.outlets().later(), profile.allWork()));
+    return ifLate(need, profile.outlets().ofRoot(), profile.rootWork(), limit)
+        .or(ifLate(need, profile.outlets().later(), profile.allWork(), limit));
   }
 
   /** The same as {@link #makesCallersLate}, if one of its open names leads to deadlines. */
@@ -69,8 +105,10 @@ public final class Ways {
         && hasDearName(need, need.profile().allWork().checkTicks());
   }
 
-  private static Reach ifLate(Need need, Reach reach, Detour before) {
-    return reach != Reach.NONE && need.ticksOf(before) > TICKS_MAX ? reach : Reach.NONE;
+  private static Reach ifLate(Need need, Reach reach, Detour before, Limit limit) {
+    return reach != Reach.NONE && limit.ticksOf(need, before) > limit.ticksMax()
+        ? reach
+        : Reach.NONE;
   }
 
   private static boolean hasDearName(Need need, long checkTicks) {

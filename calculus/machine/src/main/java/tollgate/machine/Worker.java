@@ -130,7 +130,8 @@ final class Worker {
 
   private Run startRun(Hash cause, Hash signer, Alarm alarm) {
     Run run =
-        Run.ofTimer(state.takeSerial(), cause, cut.height(), cut.timeMs(), signer, alarm.dueMs());
+        Run.ofTimer(
+            state.takeSerial(), cause, cut.height(), cut.clock().nowMs(), signer, alarm.dueMs());
     state.add(run);
     cut.books().turnTo(run);
     return run;
@@ -158,7 +159,7 @@ final class Worker {
     cut.books().turnTo(run);
     meter.count(TASK_TICKS);
     boolean isShort = run.standing() != Standing.LONG;
-    long ownTicksLeft = wholeSliceTicks - run.usedTicks();
+    long ownTicksLeft = run.slices() * wholeSliceTicks - run.usedTicks();
     boolean isLastChance = isShort && (mustAdvance || ownTicksLeft <= ticksLeft);
     long start = slice.ticks();
     slice.begin(isLastChance ? ownTicksLeft : ticksLeft, mustAdvance && !isShort);
@@ -172,7 +173,8 @@ final class Worker {
     if (isShort && run.hasTasks()) {
       // A try that was thrown away because the cut was crowded is not the run's own doing.
       run.addUsedTicks(slice.hasAdvanced() ? Math.max(0, slice.ticks() - start) + TASK_TICKS : 0);
-      if (run.usedTicks() >= wholeSliceTicks || (isLastChance && slice.isCutShort())) {
+      if (run.usedTicks() >= run.slices() * wholeSliceTicks
+          || (isLastChance && slice.isCutShort())) {
         slowRuns.move(run, Standing.LONG);
       }
     }
@@ -228,7 +230,7 @@ final class Worker {
 
   /** Needless searches could keep the call that has the entry from ever getting its turn. */
   private void waitAgain(Continuation receive, Absence.Finding finding, Run run) {
-    Continuation again = receive.until(cut.timeMs() + Absence.RETRY_MS);
+    Continuation again = receive.until(cut.clock().nowMs() + Absence.RETRY_MS);
     if (finding == Absence.Finding.MAY_HAVE_COME) {
       rendezvous.resume(Task.Delivery.of(again), run);
     } else {

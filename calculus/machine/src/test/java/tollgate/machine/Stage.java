@@ -155,7 +155,7 @@ final class Stage implements RecordSource {
     Machine.OpenCut open =
         machine.open(++height, timeMs, null, List.copyOf(pending), 0, _ -> 1L << 50, Workers.NONE);
     pending.subList(0, open.started()).clear();
-    Outcome outcome = open.close(List.of());
+    Outcome outcome = open.close(List.of(), _ -> false);
     mostBytesByACut = Math.max(mostBytesByACut, THREADS.getCurrentThreadAllocatedBytes() - before);
     mostTicks = Math.max(mostTicks, outcome.ticks());
     outcome.progress().forEach(each -> notices.addAll(each.notices()));

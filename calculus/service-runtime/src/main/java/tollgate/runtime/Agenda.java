@@ -3,6 +3,7 @@ package tollgate.runtime;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -63,14 +64,37 @@ final class Agenda {
     return first == null || timeOf(first.key()) > timeMs ? null : Hash.read(first.value(), 0);
   }
 
+  /** Shows a visitor the ids that are due by a time. Returns false if it had it stop. */
+  boolean visitDueAt(long timeMs, Predicate<Hash> visitor) {
+    for (OrderedMap each : turns) {
+      for (OrderedMap.Entry turn = each.first();
+          turn != null && timeOf(turn.key()) <= timeMs;
+          turn = each.after(turn)) {
+        if (!visitor.test(Hash.read(turn.value(), 0))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** When a service's turn is, or never. */
+  static long turnMsOf(Deployed service) {
+    byte[] key = service.state().get(Layout.TURN_KEY);
+    return key == null ? Charter.NEVER : timeOf(key);
+  }
+
   /** The weight of a service's turn, or more than any if it is not due. */
   int dueWeight(Deployed service, long timeMs) {
     byte[] key = service.state().get(Layout.TURN_KEY);
     return key != null && timeOf(key) <= timeMs ? weightOf(key) : Integer.MAX_VALUE;
   }
 
-  /** Gives a service a turn for the first thing that it has to do, but none before a time. */
-  void file(Deployed service, long soonestMs) {
+  /**
+   * Gives a service a turn for the first thing that it has to do, but none before a time. Returns
+   * when that thing is due.
+   */
+  long file(Deployed service, long soonestMs) {
     OrderedMap.Entry timer = Layout.firstTimer(service.state());
     long timerMs = timer == null ? Charter.NEVER : new Decoder(timer.value()).nat();
     Upgrade posted = service.posted();
@@ -91,7 +115,7 @@ final class Agenda {
     byte[] old = service.state().get(Layout.TURN_KEY);
     byte[] place = old != null && Math.max(soonestMs, timeOf(old)) == turnMs ? old : null;
     if (place != null && weightOf(place) == weight) {
-      return;
+      return dueMs;
     }
     remove(service);
     if (turnMs != Charter.NEVER) {
@@ -105,6 +129,7 @@ final class Agenda {
       turns[weight].put(bytes, service.id().toBytes());
       service.state().put(Layout.TURN_KEY, bytes);
     }
+    return dueMs;
   }
 
   /** Gives a {@link KeptLabel} a light turn, for which {@link #dueAt} will give its key. */

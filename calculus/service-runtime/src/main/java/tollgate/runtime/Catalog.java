@@ -22,6 +22,9 @@ final class Catalog {
   /** A charter over this is weighed like a program of its own. */
   private static final int SMALL_CHARTER_BYTES = 2048;
 
+  /** Only upgrades of its imports can take a service past one call's footprint. */
+  private static final int LINES_MAX = 2 * ServiceLimits.FOOTPRINT_MAX;
+
   private static final byte[] RETIRED = {1};
 
   /** It has no program, which would keep that in memory past its own cache. */
@@ -71,6 +74,29 @@ final class Catalog {
       importsOf(all.get(i)).stream().distinct().filter(it -> !all.contains(it)).forEach(all::add);
     }
     return all;
+  }
+
+  /** As {@link Services#linesOf}. It loads no program. */
+  List<Hash> linesOf(Hash id) {
+    List<Hash> lines = new ArrayList<>(List.of(id));
+    for (int i = 0; i < lines.size() && lines.size() < LINES_MAX; i++) {
+      Decoded decoded =
+          records.decoded(Family.CHARTER.key(lines.get(i)), Decoded.class, this::decode);
+      if (decoded == null || !decoded.charter().bindings().id().equals(lines.get(i))) {
+        if (i == 0) {
+          return List.of();
+        }
+        continue;
+      }
+      List<Hash> next = new ArrayList<>(Partners.announcedIn(decoded.state()));
+      List<Hash> addresses = decoded.charter().importAddresses();
+      for (int n = 0; n < addresses.size(); n++) {
+        boolean isPlain = addresses.get(n).equals(Hash.ZERO);
+        next.add(isPlain ? Services.PLAIN_LINE : decoded.charter().bindings().imports().get(n));
+      }
+      next.stream().filter(it -> !lines.contains(it)).forEachOrdered(lines::add);
+    }
+    return lines;
   }
 
   private List<Hash> importsOf(Hash id) {

@@ -86,7 +86,43 @@ public final class Deployed {
   }
 
   /**
-   * Whether its own code ended it while calls were queued. That is no deadline, and shuts them out.
+   * Its next turn comes before the calls of this time and later. What was set for the very time
+   * that it was set at comes after that time's calls.
+   */
+  long placeMs() {
+    OrderedMap.Entry timer = Layout.firstTimer(state());
+    Upgrade posted = posted();
+    long timerMs = timer == null ? Charter.NEVER : Layout.Timer.placeMsOf(timer);
+    long upgradeMs = posted == null ? Charter.NEVER : posted.dueMs() + (noticeMs() == 0 ? 1 : 0);
+    return Math.min(Math.min(timerMs, upgradeMs), endPlaceMs());
+  }
+
+  /** Calls of this time and later come after its end. */
+  public long endPlaceMs() {
+    return endMs() + (wasClosed() ? 1 : 0);
+  }
+
+  /** Whether a timer or an upgrade comes before its end, and so may yet move that. */
+  public boolean hasTurnBeforeItsEnd() {
+    OrderedMap.Entry timer = Layout.firstTimer(state());
+    return !isWindingUp()
+        && (dueMs() < endMs() || (timer != null && new Decoder(timer.value()).nat() == endMs()));
+  }
+
+  boolean isWindingUp() {
+    return state.get(Layout.WINDING_UP_KEY) != null;
+  }
+
+  /** Whether its next turn has been put off, or is for a timer past its end: calls pass either. */
+  boolean hasLeftItsLine(long cutMs) {
+    OrderedMap.Entry timer = endMs() <= cutMs ? Layout.firstTimer(state()) : null;
+    return state.get(Layout.CLOCK_KEY) != null
+        || (timer != null && !hasTurnBeforeItsEnd() && new Decoder(timer.value()).nat() <= cutMs);
+  }
+
+  /**
+   * Whether its own code ended it at once. That is no deadline, and shuts out the calls that wait.
+   * Rules 8 note it only if any do.
    */
   boolean wasClosed() {
     byte[] end = state().get(Layout.END_KEY);

@@ -15,7 +15,7 @@ record HeldClock(OrderedMap state, long cutMs) {
   long nowMs(long dueMs) {
     byte[] record = state.get(Layout.CLOCK_KEY);
     if (record == null) {
-      return cutMs;
+      return Math.max(dueMs, cutMs);
     }
     Decoder in = new Decoder(record);
     long shownMs = in.nat();

@@ -103,7 +103,7 @@ final class Launch {
     transaction.work(Prices.birth(direct.parameters(), service).work());
     transaction.setAside(onEnd.steps(), charter.units() + onEnd.room(), call.id());
     Deployed deployed = catalog.add(charter, instance.program());
-    cut.services.agenda.file(deployed, cut.timeMs);
+    cut.file(deployed);
     Scope scope = transaction.visit(deployed);
     new Issuer(transaction, scope).declare();
     return scope;

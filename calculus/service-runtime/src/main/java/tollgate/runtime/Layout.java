@@ -30,6 +30,9 @@ final class Layout {
   /** Its {@link HeldClock}, while it is behind. */
   static final byte[] CLOCK_KEY = {0, 1};
 
+  /** The ids of the imports that the posted upgrade adds, if any. */
+  static final byte[] PARTNERS_KEY = {0, 2};
+
   /** Its key in the {@link Agenda}, if it has one. */
   static final byte[] TURN_KEY = {1};
 
@@ -133,10 +136,20 @@ final class Layout {
           next.apply(in));
     }
 
-    /** Those that were set for the past come first among their time's, in the order asked for. */
-    byte[] key(long askedMs, long serial) {
-      Encoder key = new Encoder(33).u8(TIMERS).fixed64(dueMs);
-      return (askedMs < dueMs ? key.fixed64(0).fixed64(askedMs) : key).fixed64(serial).toArray();
+    /**
+     * Those that were set for the past come first among their time's, in the order asked for.
+     *
+     * @param isForThePresent whether it was set at its own time. The key then ends in a mark
+     */
+    byte[] key(long askedMs, long serial, boolean isForThePresent) {
+      Encoder key = new Encoder(34).u8(TIMERS).fixed64(dueMs);
+      (askedMs < dueMs ? key.fixed64(0).fixed64(askedMs) : key).fixed64(serial);
+      return (isForThePresent ? key.u8(1) : key).toArray();
+    }
+
+    /** See {@link Deployed#placeMs}. */
+    static long placeMsOf(OrderedMap.Entry entry) {
+      return new Decoder(entry.value()).nat() + (entry.key().length - 1) % Long.BYTES;
     }
 
     byte[] toBytes() {

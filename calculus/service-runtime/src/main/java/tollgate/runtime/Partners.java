@@ -2,11 +2,14 @@ package tollgate.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.AddedImports;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.state.Directory;
+import tollgate.runtime.storage.OrderedMap;
 
 /**
  * The imports that an upgrade adds.
@@ -20,6 +23,21 @@ import tollgate.machine.state.Directory;
 record Partners(List<Deployed> added, List<Hash> footprint) {
   List<Hash> ids() {
     return added.stream().map(Deployed::id).toList();
+  }
+
+  /** Notes those of an upgrade that is posted, since a call that waits may come to reach them. */
+  static void announce(Deployed service, Program next) {
+    List<AddedImports.Pin> pins =
+        AddedImports.after(service.charter().bindings().imports().size(), next);
+    if (!pins.isEmpty()) {
+      Encoder ids = new Encoder().list(pins, (pin, out) -> out.hash(pin.id()));
+      service.state().put(Layout.PARTNERS_KEY, ids.toArray());
+    }
+  }
+
+  static List<Hash> announcedIn(OrderedMap state) {
+    byte[] ids = state.get(Layout.PARTNERS_KEY);
+    return ids == null ? List.of() : new Decoder(ids).list(ids.length, Decoder::hash);
   }
 
   /** It aborts the call unless each is fit to be imported now. */

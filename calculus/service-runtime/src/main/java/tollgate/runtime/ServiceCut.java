@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.TimedMethods;
+import tollgate.machine.Clock;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
@@ -96,6 +98,12 @@ public final class ServiceCut {
   private long ticks;
   private long recordTicks;
   private long callSinceMs = Long.MAX_VALUE;
+  private @Nullable TurnOrder order;
+
+  /** The time of the call or turn that runs, and the lines that it has stood in, if it had to. */
+  private long nowMs;
+
+  private @Nullable List<Hash> lines;
 
   /** Whether some follow-up might have no room for what one more timer collects. */
   private boolean hasFullReceipt;
@@ -106,6 +114,7 @@ public final class ServiceCut {
     this.storage = new StorageMeter(services.edition);
     this.height = height;
     this.timeMs = timeMs;
+    this.nowMs = timeMs;
     this.world = world;
   }
 
@@ -116,8 +125,12 @@ public final class ServiceCut {
   }
 
   /** Fires timers and ends services until none is due, or the cut has so many ticks. */
-  public List<Result> runDue(long ticksMax) {
+  public List<Result> runDue(long ticksMax, long previousMs) {
     startMeter();
+    if (has(Clock.KEEPS_ORDER)) {
+      order = new TurnOrder(this, world, ticksMax / 2);
+      order.begin(previousMs);
+    }
     List<Result> results = new ArrayList<>();
     while (has(Estate.TAKES_EVERY_ASSET)
         && ticks() < ticksMax / LIGHT_SHARE
@@ -125,6 +138,9 @@ public final class ServiceCut {
       services.estates.takeTurn(this).map(this::notePayees).ifPresent(results::add);
     }
     takeTurns(0, Agenda.HEAVIEST, ticksMax, results);
+    if (order != null) {
+      order.onShareUsed();
+    }
     for (int weight = 0; weight < Agenda.HEAVIEST; weight++) {
       takeTurns(weight, weight, ticks() + ticksMax / LIGHT_SHARE, results);
     }
@@ -146,23 +162,87 @@ public final class ServiceCut {
         continue;
       }
       Deployed service = Objects.requireNonNull(services.catalog.find(id));
-      if (isAwaited(service) || mustWaitToSend(service)) {
-        countLoad(service);
-        count(Prices.rowTicks(0));
-        agenda.remove(service);
-        agenda.file(service, timeMs + 1);
+      if (order == null && (isAwaited(service) || mustWaitToSend(service))) {
+        putOff(service);
         continue;
       }
       long startTicks = ticks();
       int weight = agenda.dueWeight(service, timeMs);
       do {
-        new Turn(this, service).take().map(this::notePayees).ifPresent(results::add);
+        if (order == null) {
+          new Turn(this, service).take().map(this::notePayees).ifPresent(results::add);
+        } else if (!order.take(service, it -> results.add(notePayees(it)))) {
+          putOff(current(service));
+        }
         service = current(service);
       } while (ticks() < startTicks + Agenda.quantumTicks(weight)
           && !hasFullReceipt
           && agenda.dueWeight(service, timeMs) <= weight
-          && !isAwaited(service));
+          && (order != null || !isAwaited(service)));
     }
+  }
+
+  private void putOff(Deployed service) {
+    countLoad(service);
+    count(Prices.rowTicks(0));
+    services.agenda.remove(service);
+    services.agenda.file(service, timeMs + 1);
+  }
+
+  /** Gives a service a turn for the first thing that it has to do. */
+  void file(Deployed service) {
+    if (services.agenda.file(service, timeMs) <= timeMs && order != null) {
+      order.onChanged(service.id());
+    }
+  }
+
+  /** Whether {@link #runDue} has left any turn that may stand before a call. */
+  public boolean hasTurnsLeft() {
+    return order != null && !order.isClear();
+  }
+
+  /**
+   * Runs those in some lines that come before a call of some time, each for a receipt of its own.
+   * False means that the call must wait.
+   *
+   * @param hasTime whether it may run any
+   */
+  public boolean runBefore(
+      List<Hash> lines, long callMs, boolean hasTime, Consumer<Result> results) {
+    leftByTurns.clear();
+    return Objects.requireNonNull(order)
+        .runBefore(
+            lines,
+            callMs,
+            hasTime,
+            turn -> {
+              leftByTurns.clear();
+              results.accept(notePayees(turn));
+            });
+  }
+
+  /** The time of the first turn left that may send to plain contracts, or never. */
+  public long plainSinceMs() {
+    return order == null || order.isClear() ? Long.MAX_VALUE : order.plainSinceMs();
+  }
+
+  /** The time of the call or turn that runs. */
+  public long nowMs() {
+    return nowMs;
+  }
+
+  /** Runs a call or a turn at its time, which only the services of its lines have been kept to. */
+  <T> T at(long ownMs, List<Hash> ownLines, Supplier<T> work) {
+    nowMs = ownMs;
+    lines = ownLines;
+    T result = work.get();
+    nowMs = timeMs;
+    lines = null;
+    return result;
+  }
+
+  boolean hasFullReceipt() {
+    return hasFullReceipt;
   }
 
   private Result notePayees(Result turn) {
@@ -176,7 +256,7 @@ public final class ServiceCut {
   }
 
   /** Its timers are then late, which is better than that their sends fail. */
-  private boolean mustWaitToSend(Deployed service) {
+  boolean mustWaitToSend(Deployed service) {
     return has(Letters.KNOW_THEIR_CAUSE)
         && service.charter().importAddresses().contains(Hash.ZERO)
         && world.mustWaitToSend(service.address());
@@ -204,7 +284,12 @@ public final class ServiceCut {
     return Launch.run(call, this);
   }
 
-  /** The same for one that has been queued since an earlier time. */
+  /** The same at the time that it was given, once all before it in its lines has run. */
+  public Result run(DirectCall call, long callMs, List<Hash> ownLines) {
+    return at(callMs, ownLines, () -> run(call));
+  }
+
+  /** Under rules 8, for one that has been queued since an earlier time. */
   public Result run(DirectCall call, long sinceMs) {
     callSinceMs = sinceMs;
     Result result = run(call);
@@ -319,6 +404,11 @@ public final class ServiceCut {
     if (service == null || !isInTimeFor(service)) {
       requireBefore(service == null ? 0 : service.endMs());
     }
+    if (lines != null
+        && !lines.contains(id)
+        && Math.min(nowMs, world.awaitedSinceMs(id)) < timeMs) {
+      throw Transaction.tooManyServices();
+    }
     return Objects.requireNonNull(service);
   }
 
@@ -332,7 +422,7 @@ public final class ServiceCut {
 
   /** It aborts the call if a service's end has come. */
   void requireBefore(long endMs) {
-    if (timeMs >= endMs) {
+    if (nowMs >= endMs) {
       throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
     }
   }

@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
+import tollgate.machine.Clock;
 import tollgate.machine.edition.Gate;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Functions;
@@ -148,7 +149,9 @@ final class ServiceState {
 
   /** Its fuel and room must be held already. */
   void add(Layout.Timer timer, long askedMs) {
-    byte[] key = timer.key(askedMs, map.records().takeSerial());
+    boolean isForThePresent =
+        transaction.cut.has(Clock.KEEPS_ORDER) && timer.dueMs() == transaction.nowIn(deployed.id());
+    byte[] key = timer.key(askedMs, map.records().takeSerial(), isForThePresent);
     map.put(key, timer.toBytes());
     accounts.store(timer.arguments(), deployed.id(), key);
     isToRefile = true;
@@ -173,7 +176,9 @@ final class ServiceState {
   /** See {@link Deployed#wasClosed}. */
   private byte[] encodeEnd(long endMs) {
     Encoder out = new Encoder(10).nat(endMs);
-    boolean closes = endMs <= transaction.cut.timeMs && transaction.cut.hasQueuedCalls(deployed);
+    ServiceCut cut = transaction.cut;
+    boolean closes =
+        endMs <= cut.nowMs() && (cut.has(Clock.KEEPS_ORDER) || cut.hasQueuedCalls(deployed));
     return (closes ? out.bool(true) : out).toArray();
   }
 
@@ -217,7 +222,7 @@ final class ServiceState {
     freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
     movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, encodeEnd(end)));
     if (isToRefile || movedEndMs.isPresent()) {
-      transaction.cut.services.agenda.file(deployed, transaction.cut.timeMs);
+      transaction.cut.file(deployed);
     }
   }
 

@@ -54,6 +54,9 @@ public final class Services {
     }
   }
 
+  /** The one line of all plain contracts. A service's is known by its id. */
+  public static final Hash PLAIN_LINE = Hash.ZERO;
+
   final Edition edition;
   final Tariff tariff;
   final Records records;
@@ -61,6 +64,7 @@ public final class Services {
   final Catalog catalog;
   final Agenda agenda;
   final OpenEstates estates;
+  final CutTimes cutTimes;
   final Holdings holdings;
   final AssetRecords assets;
   private final RecordSource source;
@@ -75,6 +79,7 @@ public final class Services {
     this.catalog = new Catalog(records, programs);
     this.agenda = new Agenda(edition, records, programs);
     this.estates = new OpenEstates(records);
+    this.cutTimes = new CutTimes(records);
     this.assets = new AssetRecords(records);
     this.holdings = new Holdings(records, source);
   }
@@ -160,6 +165,19 @@ public final class Services {
   /** The ids of a service's imports, and of theirs. It is empty if there is no such service. */
   public List<Hash> footprintOf(Hash id) {
     return catalog.footprintOf(id);
+  }
+
+  /**
+   * The lines of all that a service's code may touch, with its posted upgrade, and its own first.
+   * It is empty if there is no such service.
+   */
+  public List<Hash> linesOf(Hash id) {
+    return catalog.linesOf(id);
+  }
+
+  /** As {@link Elsewhere#firstCutFrom}. */
+  public long firstCutFrom(long timeMs, long cutMs) {
+    return cutTimes.firstFrom(timeMs, cutMs);
   }
 
   /** What it was deployed with, which no upgrade changes. */

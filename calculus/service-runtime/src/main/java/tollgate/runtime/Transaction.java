@@ -102,7 +102,7 @@ final class Transaction {
     this.deployment = deployment;
     this.payer = payer;
     this.limit = limit;
-    this.dueMs = cut.timeMs;
+    this.dueMs = cut.nowMs();
     this.recordTicksBefore = cut.recordTicks();
   }
 
@@ -220,7 +220,7 @@ final class Transaction {
 
   /** A service's {@code now()}. No other sees a held clock, or that would pass its deadlines. */
   long nowIn(Hash service) {
-    return service.equals(owner) ? ownersNowMs : cut.timeMs;
+    return service.equals(owner) ? ownersNowMs : cut.nowMs();
   }
 
   boolean isPastTheEndOf(Hash service) {

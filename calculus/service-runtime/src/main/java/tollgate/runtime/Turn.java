@@ -57,7 +57,7 @@ final class Turn {
     this.service = service;
     this.state = service.state();
     this.charter = service.charter();
-    this.clock = new HeldClock(state, cut.timeMs);
+    this.clock = new HeldClock(state, cut.nowMs());
     this.nextMs = cut.timeMs;
   }
 
@@ -112,7 +112,7 @@ final class Turn {
     OrderedMap.Entry entry = Layout.firstTimer(state);
     Layout.Timer timer = entry == null ? null : Layout.Timer.of(entry.value());
     Upgrade posted = service.posted();
-    long untilMs = Math.min(cut.timeMs, service.endMs());
+    long untilMs = Math.min(cut.nowMs(), service.endMs());
     long upgradeMs = posted == null ? Charter.NEVER : posted.dueMs();
     if (entry != null && timer != null && timer.dueMs() <= Math.min(untilMs, upgradeMs)) {
       lift(entry, timer);
@@ -121,7 +121,7 @@ final class Turn {
     if (posted != null && upgradeMs <= untilMs) {
       return Optional.of(upgrade(posted));
     }
-    Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
+    Invariant.check(cut.nowMs() >= service.endMs(), "a service has a turn only when one is due");
     boolean mayOwe =
         entry != null
             && cut.has(Outliving.IS_OWED_A_TURN)

@@ -17,6 +17,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Succession;
 import tollgate.kernel.service.Term;
+import tollgate.machine.Clock;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Value;
@@ -168,11 +169,17 @@ record Upgrades(Transaction transaction, Deployed service) {
             List.copyOf(methods));
     service.state().put(Layout.POSTED_KEY, posted.encode(new Encoder()).toArray());
     cut.services.programs.retain(next);
+    if (cut.has(Clock.KEEPS_ORDER)) {
+      Partners.announce(service, next.program());
+    }
     return posted;
   }
 
   private void forget(Upgrade posted) {
     service.state().remove(Layout.POSTED_KEY);
+    if (transaction.cut.has(Clock.KEEPS_ORDER)) {
+      service.state().remove(Layout.PARTNERS_KEY);
+    }
     transaction.cut.services.programs.release(posted.program());
   }
 

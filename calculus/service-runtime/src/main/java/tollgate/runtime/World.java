@@ -40,8 +40,13 @@ public interface World {
     return false;
   }
 
-  /** When the oldest queued call to a service became final, or never. It goes by id. */
-  default long awaitedSinceMs(Hash service) {
+  /** When the oldest queued call in a {@linkplain Services#linesOf line} became final, or never. */
+  default long awaitedSinceMs(Hash line) {
+    return Long.MAX_VALUE;
+  }
+
+  /** The same among all queued calls. */
+  default long awaitedSinceMs() {
     return Long.MAX_VALUE;
   }
 

@@ -116,6 +116,7 @@ public final class Merge<C extends Claim> {
   private Ruling rule(C claim, int firstPart, int endPart) {
     Ruling examined = standing.examine(claim);
     if (examined instanceof Ruling.Refuse
+        || examined == Ruling.Plain.CROWDED_OUT
         || (examined == ACCEPT && !isContended(firstPart, endPart))) {
       return examined;
     }

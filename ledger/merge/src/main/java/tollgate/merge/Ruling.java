@@ -11,7 +11,7 @@ public sealed interface Ruling {
     DELAY,
     /** The id was judged before, or comes earlier in this cut. */
     DUPLICATE,
-    /** It is new and must wait for the ledger, but there is no room. It may come again. */
+    /** It must wait for the ledger, and takes no place among the delayed. */
     CROWDED_OUT
   }
 

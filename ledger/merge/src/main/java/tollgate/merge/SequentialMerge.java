@@ -49,7 +49,7 @@ public final class SequentialMerge<C extends Claim> {
       return new Ruling.Refuse(new Refusal.Expired(claim.untilMs()));
     }
     Ruling examined = standing.examine(claim);
-    if (examined instanceof Ruling.Refuse) {
+    if (examined instanceof Ruling.Refuse || examined == Ruling.Plain.CROWDED_OUT) {
       return examined;
     }
     List<Amount> demand = claim.demand().amounts();

@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -57,6 +58,21 @@ public final class Authority {
       }
     }
     return Optional.empty();
+  }
+
+  /** The addresses of all accounts whose owners {@link #lackIn} may ask about. */
+  public static List<Hash> accountsBehind(Intent intent, Parties parties) {
+    List<Hash> accounts = new ArrayList<>(parties.signers());
+    for (int i = 0; intent.concernsOwners() && i < intent.signers().size(); i++) {
+      List<Owner> owners = new ArrayList<>(intent.approversOf(i));
+      if (i == 0) {
+        intent.change().ifPresent(next -> owners.addAll(next.newcomers()));
+      }
+      for (Seat seat : intent.clauses().seatsBehind(intent.signers().get(i), owners)) {
+        accounts.add(Owners.first(seat.name()).address());
+      }
+    }
+    return accounts;
   }
 
   /** All that the intent alone shows. {@link Remit} reads the program, and the merge the sums. */

@@ -5,9 +5,13 @@ import java.util.Optional;
 
 /** The receipts of a {@link WholeRun}, each with its proof. */
 public record CertifiedRun(List<CertifiedReceipt> parts) {
-  /** Empty if a receipt of the run is missing. No proof is checked. */
+  /**
+   * Empty if a receipt of the run is missing. One that only says that it was queued is left out. No
+   * proof is checked.
+   */
   public static Optional<CertifiedRun> of(List<CertifiedReceipt> parts) {
-    return Optional.of(new CertifiedRun(List.copyOf(parts)))
+    return Optional.of(
+            new CertifiedRun(parts.stream().filter(it -> !it.receipt().isQueued()).toList()))
         .filter(run -> WholeRun.isWhole(run.receipts()));
   }
 

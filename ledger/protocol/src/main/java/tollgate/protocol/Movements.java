@@ -77,7 +77,7 @@ public record Movements(
     return naming(parties.signers()).naming(parties.purses());
   }
 
-  private Movements naming(List<Hash> addresses) {
+  public Movements naming(List<Hash> addresses) {
     Movements named = this;
     for (int i = 0; i < addresses.size(); i++) {
       if (!named.names(addresses.get(i))) {

@@ -126,7 +126,7 @@ record Books(
         services,
         commons.judged(),
         delayed,
-        new FinalQueue(store, commons.programs()),
+        new FinalQueue(store, commons.programs(), rules.edition()),
         carried,
         commons.programs(),
         new SignerRoll());
@@ -180,8 +180,13 @@ record Books(
   }
 
   @Override
-  public boolean isQueueFullFor(Hash payer) {
-    return queue.isFullFor(payer);
+  public boolean isQueueFullFor(Intent intent, Hash payer) {
+    return queue.isFullFor(payer)
+        && (intent.change().isEmpty()
+            || !queue
+                .lines()
+                .of(Touches.lineOfAccount(Parties.of(intent).signers().getFirst()))
+                .isEmpty());
   }
 
   @Override

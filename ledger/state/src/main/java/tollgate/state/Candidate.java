@@ -65,10 +65,11 @@ record Candidate(
    * @param sinceMs the time of the cut that brought it
    * @param isQueued whether it has had a first receipt, and so is marked as judged and cannot
    *     expire
+   * @param lane the one that brought it, if it has waited. Rules 8 forget that of the delayed
    */
-  record Wait(long cuts, long sinceMs, boolean isQueued) {
+  record Wait(long cuts, long sinceMs, boolean isQueued, int lane) {
     static Wait none(long timeMs) {
-      return new Wait(0, timeMs, false);
+      return new Wait(0, timeMs, false, 0);
     }
   }
 
@@ -126,6 +127,15 @@ record Candidate(
                 + tokens
                 + " tokens that this asks of its payer under the signed ceiling of "
                 + call.intent().ceiling().orElseThrow());
+  }
+
+  int lane() {
+    return origin == null ? waited.lane() : origin.lane();
+  }
+
+  /** Whether it meets no other deployment, as a payment does. */
+  boolean isIsolated() {
+    return need != null && need.profile().isIsolated();
   }
 
   Surcharge surcharge() {

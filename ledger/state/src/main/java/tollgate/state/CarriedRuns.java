@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -38,6 +39,25 @@ final class CarriedRuns {
 
   private static final int LINE_BYTES = 64;
   private static final int FAULT_BYTES = 512;
+
+  /**
+   * What is kept of a run.
+   *
+   * @param parties its signers and purses. Rules 8 and earlier keep none
+   */
+  record Run(Receipt soFar, List<Hash> parties) {
+    private static Run of(byte[] record) {
+      Decoder in = new Decoder(record);
+      Receipt soFar = Receipt.decode(in);
+      return new Run(
+          soFar, in.remaining() == 0 ? List.of() : in.list(in.remaining(), Decoder::hash));
+    }
+
+    private byte[] toBytes() {
+      Encoder out = new Encoder().raw(soFar.toBytes());
+      return (parties.isEmpty() ? out : out.list(parties, (it, next) -> next.hash(it))).toArray();
+    }
+  }
 
   private final Store store;
   private final boolean tellsEveryFault;
@@ -78,15 +98,15 @@ final class CarriedRuns {
     return size;
   }
 
-  Receipt soFar(Hash id) {
+  Run get(Hash id) {
     byte[] record = store.get(RecordKind.RUNNING, id);
     Objects.requireNonNull(record, "the machine runs only what was accepted");
-    return Decoder.whole(record, Receipt::decode);
+    return Run.of(record);
   }
 
   /** Keeps a run that goes on, and returns the receipt to publish for now. */
-  Receipt carry(Receipt soFar) {
-    Receipt before = contains(soFar.id()) ? soFar(soFar.id()) : null;
+  Receipt carry(Receipt soFar, List<Hash> parties) {
+    Receipt before = contains(soFar.id()) ? get(soFar.id()).soFar() : null;
     if (before != null) {
       count(before, -1);
     }
@@ -105,7 +125,7 @@ final class CarriedRuns {
     Receipt stored = soFar.with(soFar.movements(), fits ? kept : faultsOf(kept, before));
     count(stored, 1);
     int faultsWithheld = tellsEveryFault ? stored.effects().faults().size() : all.faults().size();
-    store.put(RecordKind.RUNNING, soFar.id(), stored.toBytes());
+    store.put(RecordKind.RUNNING, soFar.id(), new Run(stored, parties).toBytes());
     return soFar.with(
         soFar.movements(),
         new Effects(
@@ -123,7 +143,7 @@ final class CarriedRuns {
   }
 
   void restore(byte[] record) {
-    count(Decoder.whole(record, Receipt::decode), 1);
+    count(Run.of(record).soFar(), 1);
   }
 
   private void count(Receipt soFar, int sign) {

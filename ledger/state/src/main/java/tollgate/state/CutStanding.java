@@ -4,8 +4,10 @@ import static tollgate.merge.Ruling.Plain.ACCEPT;
 import static tollgate.merge.Ruling.Plain.DELAY;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Prefetch;
@@ -14,6 +16,7 @@ import tollgate.kernel.CutLimits;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
+import tollgate.machine.Clock;
 import tollgate.machine.Publication;
 import tollgate.machine.Ways;
 import tollgate.machine.edition.Gate;
@@ -23,11 +26,14 @@ import tollgate.merge.Ruling;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
 import tollgate.runtime.Deployed;
+import tollgate.runtime.Services;
 
 /** Answers one merge's questions from the state before its cut, and from programs' headers. */
 final class CutStanding implements LedgerView<Candidate> {
   /** How long a deployment waits for one that it pins. */
   static final long IMPORT_WAIT_MS_MAX = 30_000;
+
+  private static final long FOLLOW_MS_MAX = 10_000;
 
   private static final Gate BOUNDS_WHOLE_QUEUE = Gate.since(6);
 
@@ -37,15 +43,6 @@ final class CutStanding implements LedgerView<Candidate> {
   /** Signers and readers see a standard call's arguments by name, but they pass by place. */
   private static final Gate CHECKS_CALLS_NAMES = Gate.since(8);
 
-  /** What the ledger lacks for a candidate that is in order. */
-  enum Lack {
-    TIME,
-    /** It is behind one of the {@link Deadlines}. */
-    TURN,
-    /** Of this there may never be more. */
-    ROOM
-  }
-
   private final Books books;
   private final Pricing pricing;
   private final AssetDraws draws;
@@ -54,8 +51,15 @@ final class CutStanding implements LedgerView<Candidate> {
   private final OpenNames openNames;
   private final Deadlines deadlines;
   private final ReservedRoom reserved;
-  private final Map<Hash, Lack> lacks = new HashMap<>();
+  private final Map<Hash, Reason> reasons = new HashMap<>();
   private final Reservations room;
+
+  /** Absent before rules 9, and in a dry run. */
+  private final @Nullable Lineup lineup;
+
+  /** The accepted calls to a service whose end has come, unless something before them moves it. */
+  private final Set<Hash> pastAnEnd = new HashSet<>();
+
   private int vacancies;
   private boolean heedsQueue = true;
 
@@ -65,7 +69,9 @@ final class CutStanding implements LedgerView<Candidate> {
       AssetDraws draws,
       Allowances allowances,
       Reservations room,
+      @Nullable Lineup lineup,
       long timeMs) {
+    this.lineup = lineup;
     this.allowances = allowances;
     this.room = room;
     this.draws = draws;
@@ -107,6 +113,9 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
+    if (lineup != null && lineup.awaitsKeys(candidate)) {
+      return delayFor(Reason.TURN, candidate);
+    }
     Refusal tooDear = candidate.refusalByCeiling(books.machine().tariff());
     if (tooDear != null) {
       return refuse(tooDear);
@@ -120,7 +129,7 @@ final class CutStanding implements LedgerView<Candidate> {
       return refuse(frozen);
     }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
-      return delayFor(Lack.TIME, candidate);
+      return delayFor(Reason.LOOK_UP, candidate);
     }
 
     for (int i = 0; i < candidate.imports().size(); i++) {
@@ -129,15 +138,18 @@ final class CutStanding implements LedgerView<Candidate> {
         return ruling;
       }
     }
-    if (heedsQueue && deadlines.mustWait(candidate)) {
-      return delayFor(Lack.TURN, candidate);
+    if (lineup != null ? lineup.isBehind(candidate) : heedsQueue && deadlines.mustWait(candidate)) {
+      return delayFor(Reason.TURN, candidate);
     }
     Ruling typed = openNames.examine(candidate);
     if (typed != ACCEPT) {
-      return typed == DELAY ? delayFor(Lack.TIME, candidate) : typed;
+      return typed == DELAY ? delayFor(Reason.TIME, candidate) : typed;
     }
     Refusal late =
-        books.has(Ways.ARE_KNOWN) ? LateCalls.refusalOf(candidate, pricing.imports()) : null;
+        books.has(Ways.ARE_KNOWN)
+            ? LateCalls.refusalOf(
+                candidate, pricing.imports(), Ways.Limit.of(books.rules().edition()))
+            : null;
     if (late != null) {
       return refuse(late);
     }
@@ -146,30 +158,86 @@ final class CutStanding implements LedgerView<Candidate> {
       return refuse(full);
     }
     if (candidate.call().isDirect()) {
-      return ACCEPT;
+      boolean lacksVacancy =
+          vacancies == 0
+              && lineup != null
+              && lineup.linesOf(candidate).contains(Services.PLAIN_LINE);
+      return lacksVacancy ? delayFor(Reason.TIME, candidate) : ACCEPT;
     }
     Hash payer = candidate.call().payer();
-    if (books.machine().isBehind(payer)) {
-      return delayFor(Lack.ROOM, candidate);
+    boolean isBehind = books.machine().isBehind(payer);
+    if (isBehind && (lineup == null || books.machine().isBehindItsLongRuns(payer))) {
+      return delayFor(Reason.ROOM, candidate);
     }
-    if (vacancies == 0) {
-      return delayFor(Lack.TIME, candidate);
+    // One that stands in line would hold all others up behind its payer's runs.
+    if (vacancies == 0 || (isBehind && candidate.isIsolated())) {
+      return delayFor(Reason.TIME, candidate);
     }
     if (books.has(Reserves.ARE_KEPT)) {
-      Ruling ruling = room.examine(candidate);
-      return ruling == DELAY ? delayFor(Lack.ROOM, candidate) : ruling;
+      return room.examine(
+          candidate, lineup, reason -> delayFor(lineup == null ? Reason.ROOM : reason, candidate));
     }
-    return reserved.leavesEnoughFor(candidate) ? ACCEPT : delayFor(Lack.ROOM, candidate);
+    return reserved.leavesEnoughFor(candidate) ? ACCEPT : delayFor(Reason.ROOM, candidate);
   }
 
-  /** Absent unless that is why it was told to wait. */
-  @Nullable Lack lackFor(Candidate candidate) {
-    return lacks.get(candidate.id());
+  /** Why one was told to wait. */
+  Reason reasonOf(Candidate candidate) {
+    return reasons.getOrDefault(candidate.id(), Reason.SENDER);
   }
 
-  private Ruling delayFor(Lack lack, Candidate candidate) {
-    lacks.put(candidate.id(), lack);
-    return DELAY;
+  private Ruling delayFor(Reason reason, Candidate candidate) {
+    reasons.put(candidate.id(), reason);
+    if (lineup == null || !reason.keepsPlace()) {
+      return DELAY;
+    }
+    lineup.onStopped(candidate);
+    return Ruling.Plain.CROWDED_OUT;
+  }
+
+  /**
+   * The refusal of an accepted direct call whose import has ended before its time. Ask once all
+   * before it in its lines has run, since the merge could not know what that does to the end.
+   */
+  @Nullable Refusal refusalByEnd(Candidate candidate) {
+    if (lineup == null || (books.queue().size() == 0 && !pastAnEnd.contains(candidate.id()))) {
+      return null;
+    }
+    for (int i = 0; i < candidate.imports().size(); i++) {
+      if (!header(candidate).imports().get(i).isSentOn()
+          && books
+                  .services()
+                  .find(candidate.imports().get(i).pin())
+                  .map(Deployed::endPlaceMs)
+                  .orElse(0L)
+              <= lineup.timeOf(candidate)) {
+        return new Refusal.ImportRetired(importOf(candidate, i));
+      }
+    }
+    return null;
+  }
+
+  private boolean hasEndedFor(Candidate importer, Deployed service) {
+    long heldMs = books.queue().heldSinceMs(service.id());
+    if (lineup == null) {
+      long sinceMs = importer.waited().sinceMs();
+      return (heldMs <= sinceMs ? sinceMs : timeMs) >= service.endMs();
+    }
+    if (lineup.timeOf(importer) < service.endPlaceMs()) {
+      return false;
+    }
+    pastAnEnd.add(importer.id());
+    return heldMs >= service.endMs() && !service.hasTurnBeforeItsEnd();
+  }
+
+  /** Whether it keeps its place behind a publisher that an earlier cut queued. */
+  private boolean follows(Hash pin, Candidate importer) {
+    FinalQueue.Place publisher = books.queue().placeOf(pin);
+    // Each such step takes a cut, so a chain of them must not hold its line up for long.
+    return lineup != null
+        && publisher != null
+        && publisher.isKept()
+        && publisher.arrival().timeMs() < lineup.timeOf(importer)
+        && (lineup.isBehind(importer) || timeMs - lineup.timeOf(importer) < FOLLOW_MS_MAX);
   }
 
   @Override
@@ -188,6 +256,9 @@ final class CutStanding implements LedgerView<Candidate> {
     openNames.onAccepted(candidate);
     reserved.onAccepted(candidate);
     room.onAccepted(candidate);
+    if (lineup != null) {
+      lineup.onAccepted(candidate);
+    }
   }
 
   private Ruling examineImport(int index, Candidate importer) {
@@ -199,9 +270,7 @@ final class CutStanding implements LedgerView<Candidate> {
     boolean isPlain = direct == null && pricing.imports().published(wanted.key()) != null;
     Deployed service = isPlain ? null : pricing.imports().service(wanted.key());
     if (service != null && service.id().equals(wanted.pin())) {
-      long sinceMs = importer.waited().sinceMs();
-      boolean isHeld = books.queue().heldSinceMs(service.id()) <= sinceMs;
-      if ((isHeld ? sinceMs : timeMs) >= service.endMs()) {
+      if (hasEndedFor(importer, service)) {
         return refuse(new Refusal.ImportRetired(importOf(importer, index)));
       }
       return acceptIf(
@@ -223,17 +292,20 @@ final class CutStanding implements LedgerView<Candidate> {
       return acceptIf(
           direct == null && !hidesMark && allowsSends(found.type(), assumed), importer, index);
     }
+    if (follows(wanted.pin(), importer)) {
+      return delayFor(Reason.TURN, importer);
+    }
     // To wait is free, and takes the places of the account that a limited key signs for.
     if (importer.call().intent().isLimited()) {
       Import absent = importOf(importer, index);
       return refuse(
-          hasEnded(wanted.pin())
+          hasEnded(wanted.pin()) && !(books.has(Clock.KEEPS_ORDER) && books.isQueued(wanted.pin()))
               ? new Refusal.ImportRetired(absent)
               : new Refusal.ImportMissing(absent));
     }
     if (books.isQueued(wanted.pin())) {
       return heedsQueue
-          ? delayFor(Lack.ROOM, importer)
+          ? delayFor(Reason.PUBLISHER, importer)
           : refuse(new Refusal.ImportMissing(importOf(importer, index)));
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.

@@ -16,14 +16,11 @@ import tollgate.protocol.Intent;
 import tollgate.runtime.Deployed;
 
 /**
- * Keeps a contract's deadlines in their place among queued calls. A timer, upgrade or end waits for
- * the calls that import its contract, or are known to lead to it, and were final before it was due,
- * and later calls wait behind both. Other contracts go on.
+ * Under rules 8, keeps a contract's deadlines in their place among queued calls. A timer, upgrade
+ * or end waits for the calls that import its contract, or are known to lead to it, and were final
+ * before it was due, and later calls wait behind both. Other contracts go on.
  */
 final class Deadlines {
-  /** Each plain contract takes two keys. */
-  static final int REACHED_MAX = ServiceLimits.FOOTPRINT_MAX + 2 * Leads.CONTRACTS_MAX;
-
   private final Books books;
   private final Imports imports;
   private final Leads leads;

@@ -36,6 +36,7 @@ final class DelayedQueue {
    *     Only then does the record have a byte for it. One that waits for funds must not be
    *     rationed: it would lose its turn, and free its room for another
    * @param isQueued as in {@link Candidate.Wait}. Only then does the record have a byte for it
+   * @param lane likewise, unless it is 0
    */
   private record Waiting(
       long height,
@@ -45,13 +46,14 @@ final class DelayedQueue {
       @Nullable Need need,
       List<Wanted> imports,
       boolean isRationed,
-      boolean isQueued) {
+      boolean isQueued,
+      int lane) {
     Waiting unrationed() {
-      return new Waiting(height, position, sinceMs, call, need, imports, false, isQueued);
+      return new Waiting(height, position, sinceMs, call, need, imports, false, isQueued, lane);
     }
 
     Waiting queued() {
-      return new Waiting(height, position, sinceMs, call, need, imports, isRationed, true);
+      return new Waiting(height, position, sinceMs, call, need, imports, isRationed, true, lane);
     }
   }
 
@@ -87,14 +89,15 @@ final class DelayedQueue {
     List<Candidate> candidates = new ArrayList<>(queue.size());
     for (Waiting waiting : queue.values()) {
       Candidate.Wait waited =
-          new Candidate.Wait(height - waiting.height(), waiting.sinceMs(), waiting.isQueued());
+          new Candidate.Wait(
+              height - waiting.height(), waiting.sinceMs(), waiting.isQueued(), waiting.lane());
       candidates.add(
           pricing.candidate(waiting.call(), waiting.need(), waiting.imports(), waited, null));
     }
     return candidates;
   }
 
-  void add(Candidate candidate, long height, int position, boolean isRationed) {
+  void add(Candidate candidate, long height, int position, boolean isRationed, int lane) {
     put(
         new Waiting(
             height,
@@ -104,7 +107,8 @@ final class DelayedQueue {
             candidate.need(),
             candidate.imports(),
             isRationed,
-            candidate.waited().isQueued()));
+            candidate.waited().isQueued(),
+            lane));
   }
 
   boolean isQueued(Hash id) {
@@ -131,7 +135,9 @@ final class DelayedQueue {
     Encoder out = new Encoder(2048);
     out.nat(waiting.height()).nat(waiting.position()).nat(waiting.sinceMs());
     call.intent().encode(out).bytes(call.program().bytes());
-    if (waiting.isQueued()) {
+    if (waiting.lane() > 0) {
+      out.bool(waiting.isRationed()).bool(waiting.isQueued()).nat(waiting.lane());
+    } else if (waiting.isQueued()) {
       out.bool(waiting.isRationed()).bool(true);
     } else if (waiting.isRationed()) {
       out.bool(true);
@@ -169,6 +175,7 @@ final class DelayedQueue {
         Candidate.needOf(call, machine),
         Wanted.allOf(call.intent().imports()),
         in.remaining() > 0 && in.bool(),
-        in.remaining() > 0 && in.bool());
+        in.remaining() > 0 && in.bool(),
+        in.remaining() > 0 ? in.natUpTo(Integer.MAX_VALUE) : 0);
   }
 }

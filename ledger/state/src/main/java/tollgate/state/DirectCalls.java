@@ -5,15 +5,18 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.Accepted;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
@@ -45,7 +48,7 @@ final class DirectCalls implements Elsewhere {
   private static final Gate CHARGES_LAST = Gate.since(7);
 
   /** What is kept for each plain deployment that comes earlier in the order. */
-  private static final int PLAIN_TICKS = 4_000;
+  static final int PLAIN_TICKS = 4_000;
 
   /** Timers and ends begin only in the first so-manyth of a cut. */
   private static final int DUE_SHARE = 4;
@@ -65,10 +68,22 @@ final class DirectCalls implements Elsewhere {
   private final long fullTicks;
   private final BitSet putOff = new BitSet(0);
   private long ticksMax;
+  private long delayedTicksMax;
+  private @Nullable Lineup lineup;
+  private int sureStarts = -1;
+  private long plainSinceMs = Long.MAX_VALUE;
   private boolean hasOverrun;
   private final Map<Hash, Long> backdatedMs = new HashMap<>();
+  private final Map<Hash, Integer> slices = new HashMap<>();
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
+
+  /**
+   * The turns that ran after each call. They have receipts of their own, as if a cut lay between.
+   */
+  private final Map<Hash, List<Progress>> turnsAfter = new HashMap<>();
+
+  private final IdentityHashMap<Progress, Result> turnsBetween = new IdentityHashMap<>();
   private final Map<Hash, List<Amount>> collected = new HashMap<>();
   private final Map<Hash, List<AssetMove>> assetMoves = new HashMap<>();
 
@@ -93,6 +108,7 @@ final class DirectCalls implements Elsewhere {
 
     @Override
     public @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
+      backdate(letter.id(), cut.nowMs());
       return post.whyNot(letter, earlier, cut.unitsLeft(), ticks);
     }
 
@@ -107,8 +123,13 @@ final class DirectCalls implements Elsewhere {
     }
 
     @Override
-    public long awaitedSinceMs(Hash service) {
-      return books.queue().heldSinceMs(service);
+    public long awaitedSinceMs(Hash line) {
+      return lineup == null ? books.queue().heldSinceMs(line) : lineup.awaitedSinceMs(line);
+    }
+
+    @Override
+    public long awaitedSinceMs() {
+      return lineup == null ? Long.MAX_VALUE : lineup.awaitedSinceMs();
     }
 
     @Override
@@ -127,16 +148,97 @@ final class DirectCalls implements Elsewhere {
     }
   }
 
+  /** Runs what is due, before so many candidates. Rules 8 and earlier have no lineup. */
+  void begin(int candidates, long priorTicks, long elapsedMs, @Nullable Lineup ofCut) {
+    lineup = ofCut;
+    cut.expect(candidates);
+    cut.countStorage(isCold, fullTicks, elapsedMs);
+    cut.runDue(fullTicks / DUE_SHARE, timeMs - elapsedMs).forEach(result -> due.add(noted(result)));
+    ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + books.limits().size().sureTicks());
+    delayedTicksMax = (cut.ticks() + ticksMax) / 2;
+  }
+
+  /** If it is halved, it must fit the share of those that have waited. */
+  boolean hasTimeFor(Candidate candidate, boolean isHalved) {
+    return fits(candidate, limitOf(isHalved));
+  }
+
+  private long limitOf(boolean isHalved) {
+    return isHalved ? Math.min(delayedTicksMax, ticksMax) : ticksMax;
+  }
+
+  boolean hasTurnsLeft() {
+    return cut.hasTurnsLeft();
+  }
+
+  /** Returns whether no turn is left before a call of some time. */
+  boolean runTurnsBefore(List<Hash> lines, long callMs, boolean isHalved) {
+    return cut.runBefore(lines, callMs, cut.ticks() < limitOf(isHalved), this::noteTurn);
+  }
+
+  private void noteTurn(Result turn) {
+    if (calls.isEmpty()) {
+      due.add(noted(turn));
+    } else {
+      turnsBetween.put(turn.progress(), turn);
+      turnsAfter
+          .computeIfAbsent(calls.getLast().progress().deployment(), _ -> new ArrayList<>())
+          .add(turn.progress());
+    }
+  }
+
+  /** Runs a direct call at its time. It has no lines while nothing is queued. */
+  void run(Candidate candidate, long callMs, @Nullable List<Hash> lines) {
+    DirectCall call = Objects.requireNonNull(candidate.ready());
+    count(() -> lines == null ? cut.run(call) : cut.run(call, callMs, lines));
+  }
+
+  /** Keeps time for a plain deployment, which the machine is to start at a time. */
+  void makeWayFor(Candidate candidate, long callMs) {
+    ticksMax -= PLAIN_TICKS;
+    if (callMs < timeMs) {
+      backdate(candidate.id(), callMs);
+    }
+  }
+
+  /** Has the machine keep a slow call's place for longer. */
+  void allowSlices(Hash deployment, int count) {
+    if (count > 1) {
+      slices.put(deployment, count);
+    }
+  }
+
+  @Override
+  public int slicesOf(Hash deployment) {
+    return slices.getOrDefault(deployment, 1);
+  }
+
+  long timeOf(Accepted deployment) {
+    return acceptedMs(deployment.id(), timeMs);
+  }
+
+  /** The time of the first message that this cut's services have sent, or never. */
+  long firstLetterMs() {
+    return cut.letters().stream()
+        .mapToLong(it -> acceptedMs(it.id(), timeMs))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /**
-   * Runs what is due, and accepted calls until the cut is full. Returns the position of the first
-   * that it has no time for, or else the end of the order.
+   * Tells the machine how many it must start, and the time of the oldest call that it will not get.
+   */
+  void handOver(int sure, long awaitedMs) {
+    sureStarts = sure;
+    plainSinceMs = Math.min(plainSinceMs, awaitedMs);
+  }
+
+  /**
+   * Under rules 8 and earlier: runs what is due, and accepted calls until the cut is full. Returns
+   * the position of the first that it has no time for, or else the end of the order.
    */
   int run(List<Candidate> order, List<Ruling> rulings, long priorTicks, long elapsedMs) {
-    cut.expect(order.size());
-    cut.countStorage(isCold, fullTicks, elapsedMs);
-    cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
-    ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + books.limits().size().sureTicks());
-    long delayedTicksMax = (cut.ticks() + ticksMax) / 2;
+    begin(order.size(), priorTicks, elapsedMs, null);
     Set<Hash> waitingPayers = new HashSet<>();
     for (int position = 0; position < rulings.size(); position++) {
       if (position % Lookahead.BATCH == 0) {
@@ -179,15 +281,18 @@ final class DirectCalls implements Elsewhere {
     if (!fits(candidate, ticksMax)) {
       return false;
     }
+    count(() -> cut.run(Objects.requireNonNull(candidate.ready()), candidate.waited().sinceMs()));
+    return true;
+  }
+
+  private void count(Supplier<Result> call) {
     long before = cut.ticks();
-    calls.add(
-        noted(cut.run(Objects.requireNonNull(candidate.ready()), candidate.waited().sinceMs())));
+    calls.add(noted(call.get()));
     // Imports that have grown can make one call fill a cut, for work that it did not declare.
     if (!hasOverrun && cut.ticks() - before > fullTicks / 2 && books.has(SHARES_TIME)) {
       hasOverrun = true;
       ticksMax = Math.max(ticksMax, cut.ticks() + books.limits().size().sureTicks());
     }
-    return true;
   }
 
   /** Runs one call alone, and undoes it. */
@@ -211,6 +316,7 @@ final class DirectCalls implements Elsewhere {
   }
 
   void store(Workers workers) {
+    plainSinceMs = cut.plainSinceMs();
     closeAccounts();
     Books.serviceRecords(books.store()).write(cut.finish(), workers);
   }
@@ -252,7 +358,17 @@ final class DirectCalls implements Elsewhere {
     due.forEach(result -> all.add(result.progress()));
     calls.forEach(result -> all.add(result.progress()));
     all.addAll(ofMachine);
-    return Progress.joinedById(all, (whole, first) -> charged(whole, first - due.size()));
+    List<Progress> joined =
+        Progress.joinedById(all, (whole, first) -> charged(whole, first - due.size()));
+    if (turnsAfter.isEmpty()) {
+      return joined;
+    }
+    List<Progress> withTurns = new ArrayList<>(joined.size() + turnsBetween.size());
+    for (Progress progress : joined) {
+      withTurns.add(progress);
+      withTurns.addAll(turnsAfter.getOrDefault(progress.deployment(), List.of()));
+    }
+    return withTurns;
   }
 
   /** Charges a call again that has had more credits since. Any other position is left as it is. */
@@ -264,13 +380,17 @@ final class DirectCalls implements Elsewhere {
   }
 
   /** What a deployment's work took from the balances of services. */
-  List<Amount> collectedBy(Hash deployment) {
-    return collected.getOrDefault(deployment, List.of());
+  List<Amount> collectedBy(Progress progress) {
+    Result turn = turnsBetween.isEmpty() ? null : turnsBetween.get(progress);
+    return turn == null
+        ? collected.getOrDefault(progress.deployment(), List.of())
+        : turn.collected().stream().map(it -> new Amount(it.purse(), it.amount())).toList();
   }
 
-  List<AssetFlow> assetFlowsOf(Hash deployment) {
-    List<AssetMove> moves = assetMoves.get(deployment);
-    return moves == null ? List.of() : AssetFlows.of(moves);
+  List<AssetFlow> assetFlowsOf(Progress progress) {
+    Result turn = turnsBetween.isEmpty() ? null : turnsBetween.get(progress);
+    List<AssetMove> moves = turn == null ? assetMoves.get(progress.deployment()) : turn.assets();
+    return moves == null || moves.isEmpty() ? List.of() : AssetFlows.of(moves);
   }
 
   @Override
@@ -295,7 +415,17 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public long awaitedSinceMs(long signer) {
-    return books.queue().heldSinceMs(Deadlines.keyOf(signer));
+    return lineup == null ? books.queue().heldSinceMs(Deadlines.keyOf(signer)) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long awaitedSinceMs() {
+    return plainSinceMs;
+  }
+
+  @Override
+  public long firstCutFrom(long fromMs, long cutMs) {
+    return books.services().firstCutFrom(fromMs, cutMs);
   }
 
   @Override
@@ -305,7 +435,7 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public int letters() {
-    return cut.letters().size();
+    return sureStarts < 0 ? cut.letters().size() : sureStarts;
   }
 
   @Override

@@ -67,7 +67,7 @@ public interface Engine {
     return Optional.empty();
   }
 
-  default boolean isQueueFullFor(Hash payer) {
+  default boolean isQueueFullFor(Intent intent, Hash payer) {
     return false;
   }
 

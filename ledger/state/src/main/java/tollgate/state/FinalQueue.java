@@ -10,10 +10,13 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Clock;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
@@ -39,10 +42,10 @@ final class FinalQueue {
   /** What each counts for beside its intent. Its signature took as much of its block. */
   private static final int OVERHEAD_BYTES = 64;
 
-  private static final Comparator<Place> BY_ARRIVAL =
+  static final Comparator<Place> BY_ARRIVAL =
       Comparator.<Place>comparingLong(it -> it.arrival().height())
           .thenComparingInt(it -> it.arrival().number());
-  private static final Comparator<Place> IN_TURN =
+  static final Comparator<Place> IN_TURN =
       Comparator.comparingLong(Place::round).thenComparing(BY_ARRIVAL);
 
   /** The lane and the cut that brought a deployment, and how many that cut had queued before it. */
@@ -51,9 +54,11 @@ final class FinalQueue {
   /**
    * All that is in memory of one that waits. A payer has one place in each of a lane's rounds.
    *
-   * @param reached the keys of what it leads to beyond its imports, as that was when it came
-   * @param holds the keys of its {@link Deadlines}. It loses them for good once it is blocked,
-   *     since anyone can be that for nothing
+   * @param reached the lines that it stands in. Under rules 8, the keys of what it leads to beyond
+   *     its imports, as that was when it came
+   * @param holds the same lines. Under rules 8, the keys of its {@link Deadlines}, which it loses
+   *     for good once it is blocked
+   * @param ticket absent under rules 8
    */
   record Place(
       Hash id,
@@ -63,7 +68,22 @@ final class FinalQueue {
       long round,
       int bytes,
       List<Hash> reached,
-      List<Hash> holds) {}
+      List<Hash> holds,
+      @Nullable Ticket ticket) {
+    boolean isKept() {
+      return ticket != null && ticket.keepsPlace();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Place place && id.equals(place.id);
+    }
+
+    @Override
+    public int hashCode() {
+      return id.hashCode();
+    }
+  }
 
   private record Sender(int lane, Hash payer) {}
 
@@ -74,13 +94,18 @@ final class FinalQueue {
   private final Map<Hash, Place> byId = new HashMap<>();
   private final NavigableMap<Integer, NavigableSet<Place>> byLane = new TreeMap<>();
   private final Map<Sender, NavigableSet<Place>> bySender = new HashMap<>();
-  private final Map<Hash, NavigableSet<Place>> byHold = new HashMap<>();
+  private final Lines lines = new Lines();
   private final Map<Hash, Tally> ofPayer = new HashMap<>();
   private final Map<Integer, Tally> ofLane = new HashMap<>();
 
-  FinalQueue(Store store, ProgramTable table) {
+  /** How many have no ticket, and how many change an account's keys. */
+  private int ofRules8;
+
+  private int changes;
+
+  FinalQueue(Store store, ProgramTable table, Edition edition) {
     this.store = store;
-    this.programs = new QueuedPrograms(store, table);
+    this.programs = new QueuedPrograms(store, table, edition.has(Clock.KEEPS_ORDER));
     store.forEach(RecordKind.QUEUED, this::restore);
   }
 
@@ -94,8 +119,27 @@ final class FinalQueue {
 
   /** When the oldest came of those that hold a key, or never. */
   long heldSinceMs(Hash key) {
-    NavigableSet<Place> holders = byHold.get(key);
-    return holders == null ? Long.MAX_VALUE : holders.first().arrival().timeMs();
+    NavigableSet<Place> holders = lines.of(key);
+    return holders.isEmpty() ? Long.MAX_VALUE : holders.first().arrival().timeMs();
+  }
+
+  Lines lines() {
+    return lines;
+  }
+
+  @Nullable Place placeOf(Hash id) {
+    return byId.isEmpty() ? null : byId.get(id);
+  }
+
+  boolean hasChangesOfKeys() {
+    return changes > 0;
+  }
+
+  /** Those that rules 8 queued, oldest first. */
+  List<Place> withoutTickets() {
+    return ofRules8 == 0
+        ? List.of()
+        : byId.values().stream().filter(it -> it.ticket() == null).sorted(BY_ARRIVAL).toList();
   }
 
   boolean reachesBeyondImports(Hash id) {
@@ -128,21 +172,41 @@ final class FinalQueue {
   }
 
   /** It never joins the round that is being served, or newcomers could keep that from ending. */
+  void add(Call call, List<Hash> inLines, Ticket ticket, Arrival arrival) {
+    NavigableSet<Place> own = bySender.get(new Sender(arrival.lane(), call.payer()));
+    long served = lines.roundOf(arrival.lane(), ticket.kind());
+    long after = own == null ? served : Math.max(served, own.last().round());
+    add(call, placeOf(call.intent(), call.payer(), inLines, ticket, arrival, after + 1));
+  }
+
+  /** The same under rules 8. */
   void add(Call call, List<Hash> reached, Arrival arrival, boolean isBlocked) {
     NavigableSet<Place> lane = byLane.get(arrival.lane());
     NavigableSet<Place> own = bySender.get(new Sender(arrival.lane(), call.payer()));
     long after = own != null ? own.last().round() : lane != null ? lane.first().round() : 0;
-    programs.keep(call.program(), arrival.lane());
-    programs.addUser(call.program().hash());
+    add(call, placeOf(call.intent(), call.payer(), reached, arrival, after + 1, !isBlocked));
+  }
+
+  private void add(Call call, Place place) {
+    programs.keep(call.program(), place.arrival().lane());
+    programs.addUser(call.program().hash(), place.arrival().lane());
+    write(place, call.intent());
+  }
+
+  /** Gives one another ticket and other lines. If it loses its place, it goes to the back. */
+  void change(Call call, List<Hash> inLines, Ticket ticket) {
+    Place place = Objects.requireNonNull(byId.get(call.id()));
+    long round = ticket.keepsPlace() ? place.round() : lastRoundBeside(place) + 1;
+    unlist(place);
     write(
-        placeOf(call.intent(), call.payer(), reached, arrival, after + 1, !isBlocked),
+        placeOf(call.intent(), call.payer(), inLines, ticket, place.arrival(), round),
         call.intent());
   }
 
-  /** For one that had its turn and could not use it. */
+  /** Under rules 8, for one that had its turn and could not use it. */
   void moveToBack(Call call, boolean isBlocked) {
     Place place = Objects.requireNonNull(byId.get(call.id()));
-    long round = Objects.requireNonNull(byLane.get(place.arrival().lane())).last().round() + 1;
+    long round = lastRoundBeside(place) + 1;
     unlist(place);
     write(
         placeOf(
@@ -155,10 +219,14 @@ final class FinalQueue {
         call.intent());
   }
 
+  private long lastRoundBeside(Place place) {
+    return Objects.requireNonNull(byLane.get(place.arrival().lane())).last().round();
+  }
+
   void remove(Hash id) {
     Place place = Objects.requireNonNull(byId.get(id));
     unlist(place);
-    programs.removeUser(place.program());
+    programs.removeUser(place.program(), place.arrival().lane());
     store.remove(RecordKind.QUEUED, id);
   }
 
@@ -173,7 +241,17 @@ final class FinalQueue {
         round,
         bytes,
         reached,
-        holds ? Deadlines.heldBy(intent, reached) : List.of());
+        holds ? Deadlines.heldBy(intent, reached) : List.of(),
+        null);
+  }
+
+  /** An import's own line is paid for by the pin in the intent. */
+  private static Place placeOf(
+      Intent intent, Hash payer, List<Hash> lines, Ticket ticket, Arrival arrival, long round) {
+    int beyondPins = Math.max(0, lines.size() - intent.imports().size());
+    int bytes = intent.toBytes().length() + OVERHEAD_BYTES + Hash.BYTES * beyondPins;
+    return new Place(
+        intent.id(), payer, intent.program(), arrival, round, bytes, lines, lines, ticket);
   }
 
   private void write(Place place, Intent intent) {
@@ -181,10 +259,9 @@ final class FinalQueue {
     Encoder out = new Encoder(place.bytes()).bytes(intent.toBytes().array());
     out.nat(arrival.lane()).nat(arrival.height()).nat(arrival.timeMs()).nat(arrival.number());
     out.list(place.reached(), (id, next) -> next.hash(id));
-    store.put(
-        RecordKind.QUEUED,
-        place.id(),
-        out.nat(place.round()).bool(!place.holds().isEmpty()).toArray());
+    out.nat(place.round()).bool(!place.holds().isEmpty());
+    Ticket ticket = place.ticket();
+    store.put(RecordKind.QUEUED, place.id(), (ticket == null ? out : ticket.encode(out)).toArray());
     list(place);
   }
 
@@ -194,9 +271,15 @@ final class FinalQueue {
     Arrival arrival =
         new Arrival(
             in.natUpTo(Integer.MAX_VALUE), in.nat(), in.nat(), in.natUpTo(Integer.MAX_VALUE));
-    List<Hash> reached = in.list(Deadlines.REACHED_MAX, Decoder::hash);
-    programs.addUser(intent.program());
-    list(placeOf(intent, Parties.of(intent).payer(), reached, arrival, in.nat(), in.bool()));
+    List<Hash> reached = in.list(in.remaining(), Decoder::hash);
+    long round = in.nat();
+    boolean holds = in.bool();
+    Hash payer = Parties.of(intent).payer();
+    programs.addUser(intent.program(), arrival.lane());
+    list(
+        in.remaining() == 0
+            ? placeOf(intent, payer, reached, arrival, round, holds)
+            : placeOf(intent, payer, reached, Ticket.decode(in), arrival, round));
   }
 
   private static Intent intentIn(Decoder in) {
@@ -210,11 +293,8 @@ final class FinalQueue {
     bySender
         .computeIfAbsent(new Sender(lane, place.payer()), _ -> new TreeSet<>(IN_TURN))
         .add(place);
-    place
-        .holds()
-        .forEach(key -> byHold.computeIfAbsent(key, _ -> new TreeSet<>(BY_ARRIVAL)).add(place));
-    count(ofPayer, place.payer(), place, 1);
-    count(ofLane, lane, place, 1);
+    lines.add(place);
+    count(place, 1);
   }
 
   private void unlist(Place place) {
@@ -222,12 +302,19 @@ final class FinalQueue {
     byId.remove(place.id());
     takeOut(byLane, lane, place);
     takeOut(bySender, new Sender(lane, place.payer()), place);
-    place.holds().forEach(key -> takeOut(byHold, key, place));
-    count(ofPayer, place.payer(), place, -1);
-    count(ofLane, lane, place, -1);
+    lines.remove(place);
+    count(place, -1);
   }
 
-  private static <K> void takeOut(Map<K, NavigableSet<Place>> all, K key, Place place) {
+  private void count(Place place, int sign) {
+    count(ofPayer, place.payer(), place, sign);
+    count(ofLane, place.arrival().lane(), place, sign);
+    Ticket ticket = place.ticket();
+    ofRules8 += ticket == null ? sign : 0;
+    changes += ticket != null && ticket.kind() == Ticket.Kind.KEYS ? sign : 0;
+  }
+
+  static <K> void takeOut(Map<K, NavigableSet<Place>> all, K key, Place place) {
     all.computeIfPresent(
         key, (_, places) -> places.remove(place) && places.isEmpty() ? null : places);
   }

@@ -18,27 +18,27 @@ final class LateCalls {
 
   private LateCalls() {}
 
-  static @Nullable Refusal refusalOf(Candidate candidate, Imports imports) {
+  static @Nullable Refusal refusalOf(Candidate candidate, Imports imports, Ways.Limit limit) {
     Need need = candidate.need();
     for (int i = 0; need != null && i < candidate.imports().size(); i++) {
       Publication found = imports.published(candidate.imports().get(i).key());
       if (found != null && Ways.makesCallersLate(need, found)) {
         return refusal(labelOf(candidate, i), FOR_A_CONTRACT);
       }
-      if (found != null && Ways.mayBeLate(need, found)) {
+      if (found != null && Ways.mayBeLate(need, found, limit)) {
         return refusal(labelOf(candidate, i), FOR_A_CALL);
       }
     }
-    return need != null && Ways.lateReachOf(need) == Reach.ANY
+    return need != null && Ways.lateReachOf(need, limit) == Reach.ANY
         ? refusal("whoever listens on a name that it computes, looks up or is sent", FOR_A_CALL)
         : null;
   }
 
   /** Its refusal if one of the open names that it declares leads to deadlines. */
-  static @Nullable Refusal refusalByOpenNames(Candidate candidate) {
+  static @Nullable Refusal refusalByOpenNames(Candidate candidate, Ways.Limit limit) {
     Need need = candidate.need();
     String listeners = "a contract that its open names lead to";
-    if (need != null && Ways.lateReachOf(need) == Reach.DECLARED) {
+    if (need != null && Ways.lateReachOf(need, limit) == Reach.DECLARED) {
       return refusal(listeners, FOR_A_CALL);
     }
     return need != null && Ways.mayMakeCallersLate(need)

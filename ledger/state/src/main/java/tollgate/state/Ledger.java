@@ -349,9 +349,14 @@ public final class Ledger implements Contracts {
         : 0;
   }
 
-  /** Whether there is room to remember an id with this window. Even a refusal must do that. */
-  public boolean hasRoomForId(Window window) {
-    return !window.takesDepositAt(checkpoint.timeMs())
+  /**
+   * Whether there is room to remember an intent's id. Even a refusal must do that. There always is
+   * for a change of keys that adds nothing to its account's record, such as a revocation or a
+   * cancel.
+   */
+  public boolean hasRoomForId(Intent intent) {
+    return !intent.window().takesDepositAt(checkpoint.timeMs())
+        || intent.change().filter(it -> it.addedUnitsMax() == 0).isPresent()
         || storageUse.map(StorageUse::hasRoomForIds).orElse(true);
   }
 
@@ -360,9 +365,12 @@ public final class Ledger implements Contracts {
     return engine().wideFormulasFromMs();
   }
 
-  /** Whether a payer has so much waiting for a turn that doors should take no more from it. */
-  public boolean isQueueFullFor(Hash payer) {
-    return engine().isQueueFullFor(payer);
+  /**
+   * Whether a payer has so much waiting for a turn that doors should take no more from it. An
+   * account has one place besides for a change of its keys, or a stolen key could keep that out.
+   */
+  public boolean isQueueFullFor(Intent intent, Hash payer) {
+    return engine().isQueueFullFor(intent, payer);
   }
 
   /** Why an intent's keys could not sign for its signers in the next cut, if so. */

@@ -50,6 +50,7 @@ final class OpenNames {
   private final Declarations declarations;
   private final boolean isLimited;
   private final boolean knowsWays;
+  private final Ways.Limit limit;
   // The keys of the shapes that this cut's accepted deployments give to open names.
   private final Map<Port.Id, Hash> declared = new HashMap<>();
   private final Set<Hash> lookedAt = new HashSet<>();
@@ -62,13 +63,14 @@ final class OpenNames {
     this.declarations = machine.declarations();
     this.isLimited = books.has(LIMITS_LOADS);
     this.knowsWays = books.has(Ways.ARE_KNOWN);
+    this.limit = Ways.Limit.of(books.rules().edition());
   }
 
   Ruling examine(Candidate candidate) {
     List<Declared> opens = opensOf(candidate);
     int share = candidate.cutsWaited() == 0 ? 0 : 1;
     Refusal ifTimed =
-        knowsWays && !opens.isEmpty() ? LateCalls.refusalByOpenNames(candidate) : null;
+        knowsWays && !opens.isEmpty() ? LateCalls.refusalByOpenNames(candidate, limit) : null;
     if (isLimited
         && ticksUsed[share] > CUT_TICKS_MAX
         && (ifTimed != null || !opens.stream().allMatch(open -> lookedAt.contains(open.name())))) {

@@ -16,6 +16,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.Accepted;
+import tollgate.machine.Clock;
 import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
 import tollgate.machine.Need;
@@ -39,6 +40,7 @@ final class Post {
   private final Machine machine;
   private final Pricing pricing;
   private final boolean reserves;
+  private final boolean keepsOrder;
   private final Map<Hash, List<Import>> importsBySender = new HashMap<>();
   private final Set<Name> loaded = new HashSet<>();
 
@@ -48,6 +50,7 @@ final class Post {
   Post(Books books, Pricing pricing) {
     this.machine = books.machine();
     this.reserves = books.has(Reserves.ARE_KEPT);
+    this.keepsOrder = books.has(Clock.KEEPS_ORDER);
     this.pricing = pricing;
   }
 
@@ -72,12 +75,17 @@ final class Post {
       return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
     }
     Hash sender = letter.cause() == Letter.Cause.SERVICE ? letter.sender().address() : null;
-    boolean isBehind = sender == null && machine.isBehind(instance.purses().getFirst());
+    Hash payer = instance.purses().getFirst();
+    // The merge has had the call wait for a vacancy, so others' runs do not make it abort.
+    boolean isBehind =
+        sender == null
+            && (keepsOrder ? machine.isBehindItsLongRuns(payer) : machine.isBehind(payer));
     if (isBehind && letter.cause() == Letter.Cause.CALL) {
       // It aborts the whole call, or the payer could choose the `else`.
       throw new Fault(Fault.Reason.CROWDED, "too much of the payer's plain work is waiting");
     }
-    if (isBehind || earlier >= (sender == null ? machine.vacancies() : machine.places())) {
+    if (isBehind
+        || earlier >= (sender == null && !keepsOrder ? machine.vacancies() : machine.places())) {
       return new Fault(Fault.Reason.CROWDED, "too much plain work is waiting");
     }
     Tariff tariff = machine.tariff();

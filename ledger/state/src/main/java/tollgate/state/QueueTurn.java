@@ -8,18 +8,20 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Clock;
+import tollgate.machine.Machine;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 
 /**
- * The part of the {@link FinalQueue} that one cut judges: the first of each lane, then the second
- * of each, and so on. The lanes take turns to go first, and the very first is taken whatever it
- * weighs.
+ * The part of the {@link FinalQueue} that one cut judges, in the {@link QueueOrder}. The very first
+ * is taken whatever it weighs.
  */
 final class QueueTurn {
   /** A cut runs few heavy calls, so it would read more of their arguments only to put them back. */
@@ -32,6 +34,8 @@ final class QueueTurn {
   private final Pricing pricing;
   private final int weightMax;
   private final long lightTicks;
+  private final Machine machine;
+  private int vacancies;
   private long weight;
   private long heavyBytes;
 
@@ -42,10 +46,37 @@ final class QueueTurn {
     this.pricing = pricing;
     this.lightTicks = books.limits().size().lightTicks();
     this.weightMax = Math.max(whole / 2, whole - 2 * cut.entryCount());
+    this.machine = books.machine();
+    this.vacancies = machine.vacancies();
+    if (!books.has(Clock.KEEPS_ORDER)) {
+      takeByLanes(cut.height());
+    } else if (queue.size() > 0) {
+      QueueOrder order = new QueueOrder(queue.lines(), cut.height(), this::mayRun, 2 * whole);
+      FinalQueue.Place next = order.next();
+      while (next != null && take(next)) {
+        next = order.next();
+      }
+    }
+  }
+
+  private boolean mayRun(FinalQueue.Place place) {
+    return switch (Objects.requireNonNull(place.ticket()).kind()) {
+      case KEYS, LIGHT -> true;
+      case HEAVY -> heavyBytes < HEAVY_BYTES_MAX;
+      case PLAIN ->
+          vacancies > 0
+              && (!place.holds().isEmpty()
+                  || !machine.isBehind(place.payer())
+                  || machine.isBehindItsLongRuns(place.payer()));
+    };
+  }
+
+  /** Rules 8 take the first of each lane, then the second of each, and so on. */
+  private void takeByLanes(long height) {
     List<Iterator<FinalQueue.Place>> lanes = new ArrayList<>(queue.lanes());
-    Collections.rotate(lanes, -ImportAllowance.firstOf(lanes.size(), cut.height()));
+    Collections.rotate(lanes, -ImportAllowance.firstOf(lanes.size(), height));
     Queue<Iterator<FinalQueue.Place>> turns = new ArrayDeque<>(lanes);
-    while (!turns.isEmpty() && take(turns.element().next())) {
+    while (!turns.isEmpty() && take(turns.element().next()) && heavyBytes < HEAVY_BYTES_MAX) {
       Iterator<FinalQueue.Place> lane = turns.remove();
       if (lane.hasNext()) {
         turns.add(lane);
@@ -62,7 +93,7 @@ final class QueueTurn {
     return (int) Math.min(weight, weightMax);
   }
 
-  /** Takes it if it fits, and says whether another may. */
+  /** Takes it if it fits. */
   private boolean take(FinalQueue.Place place) {
     Intent intent = queue.intentAt(place);
     VerifiedProgram program = loaded.computeIfAbsent(place.program(), queue::program);
@@ -76,10 +107,12 @@ final class QueueTurn {
     }
     weight += more;
     Call call = Call.of(intent, program).orThrow();
-    Candidate.Wait wait = new Candidate.Wait(0, place.arrival().timeMs(), true);
+    Candidate.Wait wait =
+        new Candidate.Wait(0, place.arrival().timeMs(), true, place.arrival().lane());
     candidates.add(pricing.candidate(call, pricing.needOf(call), imports, wait, null));
     heavyBytes += call.work() > lightTicks ? call.argumentBytes() : 0;
-    return heavyBytes < HEAVY_BYTES_MAX;
+    vacancies -= call.isDirect() ? 0 : 1;
+    return true;
   }
 
   private long weighIfNew(ProgramSize program) {

@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -14,13 +15,14 @@ import tollgate.state.store.Store;
 
 /**
  * The programs of queued deployments, which the table may lack or drop. Each is stored once, and
- * counts against the lane that first needed it until no one does.
+ * counts against every lane that has a call of it queued, in equal parts. Rules 8 count it against
+ * the lane that first needed it until no one does.
  */
 final class QueuedPrograms {
   private static final class Kept {
     final int lane;
     final int bytes;
-    int users;
+    final Map<Integer, Integer> usersByLane = new HashMap<>();
 
     Kept(int lane, int bytes) {
       this.lane = lane;
@@ -30,10 +32,12 @@ final class QueuedPrograms {
 
   private final Store store;
   private final ProgramTable table;
+  private final boolean isShared;
   private final Map<Hash, Kept> kept = new HashMap<>();
   private final Map<Integer, Long> bytesByLane = new HashMap<>();
 
-  QueuedPrograms(Store store, ProgramTable table) {
+  QueuedPrograms(Store store, ProgramTable table, boolean isShared) {
+    this.isShared = isShared;
     this.store = store;
     this.table = table;
     store.forEach(
@@ -41,7 +45,7 @@ final class QueuedPrograms {
         record -> {
           Decoder in = new Decoder(record);
           byte[] code = in.bytes(Limits.PROGRAM_BYTES_MAX);
-          list(Hash.of(code), new Kept(in.natUpTo(Integer.MAX_VALUE), code.length));
+          kept.put(Hash.of(code), new Kept(in.natUpTo(Integer.MAX_VALUE), code.length));
         });
   }
 
@@ -53,20 +57,41 @@ final class QueuedPrograms {
     if (!kept.containsKey(program.hash())) {
       byte[] record = new Encoder().bytes(program.bytes()).nat(lane).toArray();
       store.put(RecordKind.QUEUED_PROGRAM, program.hash(), record);
-      list(program.hash(), new Kept(lane, program.bytes().length));
+      kept.put(program.hash(), new Kept(lane, program.bytes().length));
     }
   }
 
-  void addUser(Hash program) {
-    Objects.requireNonNull(kept.get(program)).users++;
+  void addUser(Hash program, int lane) {
+    countUser(Objects.requireNonNull(kept.get(program)), lane, 1);
   }
 
-  void removeUser(Hash program) {
+  void removeUser(Hash program, int lane) {
     Kept its = Objects.requireNonNull(kept.get(program));
-    if (--its.users == 0) {
+    countUser(its, lane, -1);
+    if (its.usersByLane.isEmpty()) {
       kept.remove(program);
-      bytesByLane.computeIfPresent(its.lane, (_, sum) -> sum == its.bytes ? null : sum - its.bytes);
       store.remove(RecordKind.QUEUED_PROGRAM, program);
+    }
+  }
+
+  private void countUser(Kept its, int lane, int sign) {
+    int users = its.usersByLane.getOrDefault(lane, 0);
+    boolean changesLanes = users == 0 || users + sign == 0;
+    if (changesLanes) {
+      charge(its, -1);
+    }
+    its.usersByLane.compute(lane, (_, _) -> users + sign == 0 ? null : users + sign);
+    if (changesLanes) {
+      charge(its, 1);
+    }
+  }
+
+  private void charge(Kept its, int sign) {
+    Set<Integer> lanes =
+        isShared || its.usersByLane.isEmpty() ? its.usersByLane.keySet() : Set.of(its.lane);
+    for (int lane : lanes) {
+      long part = (long) sign * Math.ceilDiv(its.bytes, lanes.size());
+      bytesByLane.merge(lane, part, (sum, more) -> sum + more == 0 ? null : sum + more);
     }
   }
 
@@ -77,10 +102,5 @@ final class QueuedPrograms {
     }
     byte[] record = Objects.requireNonNull(store.get(RecordKind.QUEUED_PROGRAM, program));
     return Checker.check(new Decoder(record).bytes(Limits.PROGRAM_BYTES_MAX)).orThrow();
-  }
-
-  private void list(Hash program, Kept its) {
-    kept.put(program, its);
-    bytesByLane.merge(its.lane, (long) its.bytes, Long::sum);
   }
 }

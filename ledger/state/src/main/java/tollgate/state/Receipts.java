@@ -43,6 +43,9 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   /** Each signer and purse finds the receipt in its history, though another paid. */
   private static final Gate NAMES_PARTIES = Gate.since(8);
 
+  /** So do they the one that says that it is queued, and the last of a long run. */
+  static final Gate ALWAYS_NAMES_PARTIES = Gate.since(9);
+
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
     if (books.has(Origins.ARE_TRACED)) {
@@ -88,7 +91,9 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
             0,
             kept == null ? Surcharge.NONE : new Surcharge(kept.tokens(), 0),
             chargeFor(kept),
-            movementsFor(kept),
+            edition.has(ALWAYS_NAMES_PARTIES)
+                ? naming(call, movementsFor(kept))
+                : movementsFor(kept),
             new Effects(List.of(), List.of(), List.of(), List.of(), List.of()),
             null);
     return kept == null ? receipt : Legs.addTo(receipt, List.of());
@@ -149,7 +154,9 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   }
 
   /** For a later cut of the same run. It adds to the output and faults so far. */
-  Receipt continued(Receipt soFar, Progress progress) {
+  Receipt continued(CarriedRuns.Run run, Progress progress) {
+    Receipt soFar = run.soFar();
+    Movements moved = movements(List.of(), progress);
     Effects effects =
         CarriedRuns.joined(soFar, effects(progress, soFar.effects().names()), edition);
     return new Receipt(
@@ -162,7 +169,7 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
         soFar.reductions() + progress.reductions(),
         soFar.surcharge(),
         charge(progress, 0),
-        movements(List.of(), progress),
+        progress.phase() == Progress.Phase.RUNNING ? moved : moved.naming(run.parties()),
         effects,
         null);
   }
@@ -196,12 +203,12 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   }
 
   private Movements movements(List<Amount> demand, Progress progress) {
-    List<Amount> more = direct.collectedBy(progress.deployment());
+    List<Amount> more = direct.collectedBy(progress);
     return new Movements(
         more.isEmpty() ? demand : Stream.concat(demand.stream(), more.stream()).toList(),
         map(progress.credits(), credit -> new Amount(credit.purse(), credit.amount())),
         progress.reductions(),
-        direct.assetFlowsOf(progress.deployment()));
+        direct.assetFlowsOf(progress));
   }
 
   private Effects effects(Progress progress, List<Name> names) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Accepted;
+import tollgate.machine.Clock;
 import tollgate.machine.Need;
 import tollgate.machine.WayOut;
 import tollgate.machine.state.Reserves;
@@ -64,8 +65,8 @@ final class Reservations {
     return ticks;
   }
 
-  /** Rules on a plain candidate that is within its limit by itself. */
-  Ruling examine(Candidate candidate) {
+  /** Rules on a plain candidate that is within its limit by itself, given the ruling for a wait. */
+  Ruling examine(Candidate candidate, @Nullable Lineup lineup, Function<Reason, Ruling> waitFor) {
     long units = roomOf(candidate);
     long freeUnits = Math.floorDiv(pricing.freeBytes(), Tariff.UNIT_BYTES);
     long setAsideUnits = pricing.setAsideUnits();
@@ -74,11 +75,17 @@ final class Reservations {
     }
     long lackingUnits = units - freeUnits - setAsideUnits;
     if (Need.mayBeAWayOut(candidate.call().instance(), Pricing.mayStay(candidate))) {
-      return lackingUnits <= 0 ? Ruling.Plain.DELAY : tryOut(candidate, Math.max(0, freeUnits));
+      Ruling ruling =
+          lackingUnits <= 0
+              ? Ruling.Plain.DELAY
+              : tryOut(candidate, lineup, Math.max(0, freeUnits));
+      return ruling == Ruling.Plain.DELAY ? waitFor.apply(Reason.TIME) : ruling;
     }
-    return lackingUnits <= runningUnits() && isWithinItsLimit(candidate, 0)
-        ? Ruling.Plain.DELAY
-        : refusalOf(candidate);
+    if (lackingUnits > runningUnits() || !isWithinItsLimit(candidate, 0)) {
+      return refusalOf(candidate);
+    }
+    boolean isBrief = lackingUnits <= 0 || books.machine().promptSinceMs() != Long.MAX_VALUE;
+    return waitFor.apply(isBrief ? Reason.TIME : Reason.ROOM);
   }
 
   /** Running deployments do not count here, or one vast deposit would shut all new programs out. */
@@ -119,12 +126,19 @@ final class Reservations {
   }
 
   /** Only one can run first, so the others wait for a later cut. */
-  private Ruling tryOut(Candidate candidate, long freeUnits) {
-    if (hasWayOut || ticks >= TRIAL_TICKS_MAX) {
+  private Ruling tryOut(Candidate candidate, @Nullable Lineup lineup, long freeUnits) {
+    if (hasWayOut
+        || ticks >= TRIAL_TICKS_MAX
+        || (lineup != null
+            && Math.min(lineup.firstPlainMs(), books.machine().promptSinceMs())
+                < lineup.timeOf(candidate))) {
       return Ruling.Plain.DELAY;
     }
     Accepted call = candidate.accepted(idOf.apply(candidate), pricing.imports());
-    if (new Deadlines(books, pricing.imports()).haveComeFor(candidate, timeMs)) {
+    if (lineup != null) {
+      direct.backdate(call.id(), lineup.timeOf(candidate));
+    } else if (!books.has(Clock.KEEPS_ORDER)
+        && new Deadlines(books, pricing.imports()).haveComeFor(candidate, timeMs)) {
       direct.backdate(call.id(), candidate.waited().sinceMs());
     }
     WayOut.Trial trial = trialOf(new WayOut(call, freeUnits));

@@ -63,11 +63,16 @@ final class Signers {
 
   /** As {@link Authority#lackIn}. */
   Optional<String> lackIn(Intent intent, Parties parties) {
+    return lackIn(intent, parties, timeMs);
+  }
+
+  /** The same for one that has kept an earlier time. */
+  Optional<String> lackIn(Intent intent, Parties parties, long ownMs) {
     return mayLackIn(intent) && (intent.concernsOwners() || mayHaveRecord(parties))
         ? Authority.lackIn(
             intent,
             parties,
-            timeMs,
+            ownMs,
             it -> find(it).map(Stored::owners),
             it -> Recovery.in(recordOf(it)))
         : Optional.empty();

@@ -14,12 +14,13 @@ import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.state.ServiceStory.Published;
 
 /** Whatever a stranger sends, others keep their share of a cut. */
 class CutSharesTest {
   /** About two million ticks. */
-  private static final String HASHING =
+  static final String HASHING =
       """
       let a = toUtf8Bytes("%s")
       let b = a ++ a ++ a ++ a ++ a ++ a ++ a ++ a
@@ -40,7 +41,30 @@ class CutSharesTest {
   private ServiceStory story = new ServiceStory(exchange);
 
   @Test
-  void heavyCallsThatHaveWaitedLeaveRoomForNewOnesAndOthersThatWaited() {
+  void heavyCallsThatHaveWaitedLeaveRoomForThoseOfOtherServices() {
+    String members = "ends never { method stamp() { %s }\nmethod ping() { } }".formatted(HASHING);
+    Published notary = story.draft("notary", members);
+    Published other = story.draft("other", members);
+    List<CheckedCut.Entry> heavy = many(40, i -> story.block(1 + i % 4, "notary.stamp()", notary));
+    exchange.cutOf(List.of(heavy));
+    CheckedCut.Entry light = story.block(5, "other.ping()", other);
+    exchange.cut(light, notary.entry(), other.entry());
+    CheckedCut.Entry transfer = exchange.transfer(6, 0, 1);
+    CheckedCut.Entry stamp = story.block(7, "other.stamp()", other);
+    CheckedCut.Entry behind = story.block(7, "notary.ping()", notary);
+    exchange.cut(transfer, stamp, behind);
+    assertThat(List.of(light, transfer, stamp)).map(exchange::fate).containsOnly("EXECUTED");
+    exchange.settle();
+    assertThat(heavy).map(exchange::fate).containsOnly("EXECUTED");
+    assertThat(heavy.stream().map(it -> exchange.answer(it).height()).toList())
+        .isSorted()
+        .allMatch(it -> it <= exchange.answer(behind).height());
+  }
+
+  @Test
+  void underRules8TheyLeftRoomForNewOnesOfTheirOwnToo() {
+    exchange = new Exchange(Edition.RULES_8, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    story = new ServiceStory(exchange);
     Published notary =
         story.draft(
             "notary", "ends never { method stamp() { %s }\nmethod ping() { } }".formatted(HASHING));
@@ -139,8 +163,8 @@ class CutSharesTest {
     CheckedCut.Entry atOnce = story.block(1, "shop.settle(draw(wallet, 100))", shop);
     exchange.cut(atOnce);
     exchange.runOut();
-    assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
-    assertThat(Exchange.faults(exchange.answer(atOnce))).containsExactly("crowded");
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 107);
+    assertThat(exchange.fate(atOnce)).isEqualTo("EXECUTED");
   }
 
   @Test

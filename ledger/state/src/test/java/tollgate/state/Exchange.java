@@ -92,6 +92,7 @@ final class Exchange {
   private final boolean hasWholeBooks;
   private long nonce;
   private boolean isChecked = true;
+  private int cutsPerCopy = 1;
   private boolean isSwitching;
 
   Exchange(Budget budget) {
@@ -129,6 +130,12 @@ final class Exchange {
   /** For measuring: no copy is restored, and no receipt is kept. */
   Exchange withoutChecks() {
     isChecked = false;
+    return this;
+  }
+
+  /** For long histories: only one cut in so many also runs on a restored copy. */
+  Exchange copyingOneCutIn(int cuts) {
+    cutsPerCopy = cuts;
     return this;
   }
 
@@ -321,16 +328,21 @@ final class Exchange {
     if (!isChecked) {
       return apply(cut, ledger, switches, Workers.NONE);
     }
-    Ledger copy = restored();
-    Applied again = apply(cut, copy, switches, Schedules.any(cut.height()));
-    checkedBytes = ((Books) copy.engine()).services().checkedBytes();
+    Applied again = null;
+    if (cut.height() % cutsPerCopy == 0) {
+      Ledger copy = restored();
+      again = apply(cut, copy, switches, Schedules.any(cut.height()));
+      checkedBytes = ((Books) copy.engine()).services().checkedBytes();
+    }
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     Applied applied = apply(cut, ledger, switches, Workers.NONE);
     allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
-    assertThat(again.receipts()).isEqualTo(applied.receipts());
-    assertThat(again.dropped()).isEqualTo(applied.dropped());
-    assertThat(again.checkpoint()).isEqualTo(applied.checkpoint());
+    if (again != null) {
+      assertThat(again.receipts()).isEqualTo(applied.receipts());
+      assertThat(again.dropped()).isEqualTo(applied.dropped());
+      assertThat(again.checkpoint()).isEqualTo(applied.checkpoint());
+    }
     assertThat(ledger.census().held()).isEqualTo(applied.checkpoint().supply().held());
     for (Receipt receipt : applied.receipts()) {
       receipts.add(receipt);

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.machine.Budget;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.WholeRun;
@@ -157,8 +158,9 @@ class FinalQueueTest {
     exchange.cut();
 
     assertThat(exchange.fate(other)).isEqualTo("EXECUTED");
-    assertThat(exchange.ledger.isQueueFullFor(Exchange.main(1).address())).isTrue();
-    assertThat(exchange.ledger.isQueueFullFor(Exchange.main(2).address())).isFalse();
+    Intent intent = other.authorized().deployment().intent();
+    assertThat(exchange.ledger.isQueueFullFor(intent, Exchange.main(1).address())).isTrue();
+    assertThat(exchange.ledger.isQueueFullFor(intent, Exchange.main(2).address())).isFalse();
   }
 
   @Test

@@ -202,7 +202,10 @@ class FullLedgerTest {
     long held = exchange.ledger.checkpoint().supply().held();
     exchange.lifetimeMs = 3 * Window.BRIEF_MS_MAX;
     Window window = Window.starting(exchange.nowMs, exchange.lifetimeMs);
-    assertThat(exchange.ledger.hasRoomForId(window)).isFalse();
+    assertThat(
+            exchange.ledger.hasRoomForId(
+                exchange.transfer(1, 2, 1).authorized().deployment().intent()))
+        .isFalse();
 
     exchange.cutOf(List.of(many(100, _ -> exchange.transfer(1, 2, 5 * MONEY))));
 

@@ -2,11 +2,13 @@ package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.kernel.Data;
 import tollgate.machine.Budget;
 
 /** A call that is accepted before a deadline comes before it, whatever a stranger sends. */
@@ -55,11 +57,37 @@ class LateCallsTest {
   }
 
   @Test
-  void soAreAnyNumberOfSignatureChecks() {
+  void signatureChecksThatOutlastASliceAreInTime() {
     List<String> outcomes =
         IntStream.rangeClosed(1, 8).mapToObj(n -> race(UNTIL, checking(n))).toList();
 
-    assertThat(outcomes).containsOnly(IN_TIME, REFUSED);
+    assertThat(outcomes).containsOnly(IN_TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 6_000})
+  void soIsALoopOfUpToSixteenSlices(int turns) {
+    assertThat(race(UNTIL, LOOP.formatted("confirm!(1)", "go!(" + turns + ")"))).isEqualTo(IN_TIME);
+  }
+
+  @Test
+  void andACallThatGoesThroughAThousandRows() {
+    Exchange exchange = new Exchange(TIGHT);
+    CheckedCut.Entry escrow = exchange.deploy(0, escrowWith(UNTIL));
+    exchange.cut(escrow);
+    exchange.cut();
+    String source =
+        """
+        param rows: List
+        import confirm
+        new go in {
+          go!(rows.length()) |
+          contract go(@i: Nat) = { if (i > 0) { if (rows.nth(i - 1) != "") { go!(i - 1) } } else { confirm!(1) } }
+        }""";
+    Data rows = new Data.ListOf(Collections.nCopies(1_000, new Data.Text("a row")));
+    CheckedCut.Entry call = exchange.callOf(1, source, escrow, "confirm", rows);
+
+    assertThat(outcomeOf(call, escrow, exchange)).isEqualTo(IN_TIME);
   }
 
   private static String checking(int signatures) {
@@ -143,6 +171,11 @@ class LateCallsTest {
     }
     String caller = ("import confirm\n" + body).replace("confirm", label);
     CheckedCut.Entry call = exchange.callOf(1, caller, callee, label);
+    return outcomeOf(call, escrow, exchange);
+  }
+
+  private static String outcomeOf(
+      CheckedCut.Entry call, CheckedCut.Entry escrow, Exchange exchange) {
     exchange.cut(call);
     exchange.nowMs += 5_000;
     exchange.cut(exchange.callOf(2, "import confirm\nconfirm!(0)", escrow, "confirm"));

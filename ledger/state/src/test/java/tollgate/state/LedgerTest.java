@@ -163,8 +163,9 @@ class LedgerTest {
     for (int i = 0; i < fits + 2; i++) {
       List<String> output = List.of(i <= fits ? line : "little");
       Hash id = new Hash(i, 0, 0, 0);
-      Receipt published = carried.carry(running(id, printing(output)));
-      assertThat(carried.soFar(id).effects().output()).isEqualTo(i == fits ? List.of() : output);
+      Receipt published = carried.carry(running(id, printing(output)), List.of());
+      assertThat(carried.get(id).soFar().effects().output())
+          .isEqualTo(i == fits ? List.of() : output);
       assertThat(published.effects().output()).isEqualTo(i == fits ? output : List.of());
     }
   }
@@ -202,14 +203,15 @@ class LedgerTest {
   void outputThatIsTooLongToKeepBackGoesOutInARunningReceipt() {
     CarriedRuns carried = new CarriedRuns(new Store(), Edition.NEWEST);
     Effects half = printing(List.of("x".repeat(CarriedRuns.OUTPUT_CHARS_MAX / 2 - 8)));
-    carried.carry(running(Hash.ZERO, half));
+    carried.carry(running(Hash.ZERO, half), List.of());
     List<Integer> linesPublished = new ArrayList<>();
     for (int cut = 0; cut < 3; cut++) {
-      Effects all = CarriedRuns.joined(carried.soFar(Hash.ZERO), half, Edition.NEWEST);
-      linesPublished.add(carried.carry(running(Hash.ZERO, all)).effects().output().size());
+      Effects all = CarriedRuns.joined(carried.get(Hash.ZERO).soFar(), half, Edition.NEWEST);
+      linesPublished.add(
+          carried.carry(running(Hash.ZERO, all), List.of()).effects().output().size());
     }
     assertThat(linesPublished).containsExactly(0, 3, 0);
-    assertThat(carried.soFar(Hash.ZERO).effects().output()).hasSize(1);
+    assertThat(carried.get(Hash.ZERO).soFar().effects().output()).hasSize(1);
   }
 
   @Test

@@ -91,6 +91,7 @@ class QueueAtItsLimitsTest {
   }
 
   private static void assertPaidForStepsAlone(Exchange exchange, Entry entry) {
+    exchange.nowMs += 10_000;
     exchange.cut();
     Receipt receipt = exchange.answer(entry);
     assertThat(receipt.status()).isEqualTo(Receipt.Status.EXECUTED);

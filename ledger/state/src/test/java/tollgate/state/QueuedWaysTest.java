@@ -7,18 +7,30 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.kernel.CutLimits;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.state.CheckedCut.Entry;
 
 /**
  * A deadline waits for a queued call that does not import its contract. Each cut is also run on a
  * copy that was restored from a snapshot.
  */
+@ParameterizedClass
+@EnumSource(from = "RULES_8")
 class QueuedWaysTest {
+  private static final CutLimits SMALL =
+      new CutLimits(
+          new CutLimits.Size(1024, 256, 8_000_000, 5_000_000, 1_000_000, 1_500_000, 32_000),
+          CutLimits.STANDARD.runs(),
+          CutLimits.STANDARD.waiting());
+
   /** More than two cuts take in. */
-  private static final int CROWD = 4_500;
+  private static final int CROWD = 2_250;
 
   private static final String WAIT =
       "for (@n <- %s) { out!(n) } until now() + 5000 else { out!(0) }";
@@ -44,7 +56,14 @@ class QueuedWaysTest {
     UPGRADE
   }
 
-  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+  private final Edition rules;
+  private final Exchange exchange;
+
+  QueuedWaysTest(Edition rules) {
+    this.rules = rules;
+    this.exchange =
+        new Exchange(rules, Budget.DEFAULT.within(SMALL), Exchange.FUEL, Tariff.DEVELOPMENT);
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -94,7 +113,7 @@ class QueuedWaysTest {
   }
 
   @Test
-  void aDeadlineThatItDoesNotLeadToGoesOn() {
+  void aDeadlineThatItDoesNotLeadToWentOnOnlyWhileWaysWereSearched() {
     run(exchange.deploy(4, OPEN_ESCROW));
     Entry call = callsBy(Way.FORWARDER).apply(1);
     queueBehindACrowd(call);
@@ -102,7 +121,9 @@ class QueuedWaysTest {
     exchange.cut(exchange.sendTo(2, "@\"confirm\"!(2)"));
 
     assertThat(exchange.isAnswered(call)).isFalse();
-    assertThat(output()).containsExactly("0");
+    assertThat(output()).isEqualTo(rules == Edition.RULES_8 ? List.of("0") : List.of());
+    exchange.runOut();
+    assertThat(output()).containsExactlyInAnyOrder("0", "1");
   }
 
   @Test

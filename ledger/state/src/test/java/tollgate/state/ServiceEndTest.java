@@ -451,7 +451,7 @@ class ServiceEndTest {
   }
 
   @Test
-  void aFloodOfTimersDelaysNoCallAndNoOtherServicesTimer() {
+  void aFloodOfTimersDelaysOnlyTheLaterCallsOfItsOwnService() {
     Published flooded = story.deploy("flooded", ENDS + CLOCK);
     Published quiet = story.deploy("quiet", ENDS + CLOCK);
     for (int i = 0; i < 10; i++) {
@@ -459,12 +459,17 @@ class ServiceEndTest {
     }
     story.call(2, "quiet.set(7, 1100010, ())", quiet);
     exchange.nowMs = 1_100_000;
-    Receipt call = story.call(3, "flooded.set(8, 0, ())", flooded);
+    CheckedCut.Entry later = story.block(3, "flooded.set(8, 0, ())", flooded);
+    CheckedCut.Entry elsewhere = story.block(3, "quiet.set(9, 1100100, ())", quiet);
+    exchange.cut(later, elsewhere);
 
-    assertThat(call.status()).isEqualTo(Receipt.Status.EXECUTED);
-    assertThat(events()).contains("7").hasSizeLessThan(1000);
+    assertThat(exchange.fate(elsewhere)).isEqualTo("EXECUTED");
+    assertThat(exchange.isAnswered(later)).isFalse();
+    assertThat(events()).contains("7").hasSizeLessThan(1500);
     exchange.runOut();
-    assertThat(events()).hasSize(2004);
+    assertThat(exchange.fate(later)).isEqualTo("EXECUTED");
+    assertThat(events()).hasSize(2005);
+    assertThat(events().indexOf("8")).isGreaterThan(events().lastIndexOf("0"));
     assertNothingIsLeft();
   }
 

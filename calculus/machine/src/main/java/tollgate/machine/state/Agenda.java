@@ -68,6 +68,7 @@ public final class Agenda {
   private final Map<Hash, Run> firstRuns = new HashMap<>();
   private final Map<Hash, Backlog> backlogs = new HashMap<>();
   private final TreeSet<Run> prompt = new TreeSet<>(BY_RANK);
+  private final TreeSet<Run> inLine = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> waiting = new TreeSet<>(BY_RANK);
   private final TreeSet<Run> slow = new TreeSet<>(BY_TURN);
   private final TreeSet<Run> shortOfRoom = new TreeSet<>(BY_TURN);
@@ -115,6 +116,15 @@ public final class Agenda {
   /** The prompt run of the lowest rank. */
   public @Nullable Run firstPrompt() {
     return prompt.isEmpty() ? null : prompt.first();
+  }
+
+  /** The same among those that may meet others. */
+  public @Nullable Run firstInLine() {
+    return inLine.isEmpty() ? null : inLine.first();
+  }
+
+  public @Nullable Run lastInLine() {
+    return inLine.isEmpty() ? null : inLine.last();
   }
 
   public @Nullable Run firstWaiting() {
@@ -316,10 +326,13 @@ public final class Agenda {
       queue.add(run);
       if (run.standing() == Run.Standing.WAITING) {
         waiting.add(run);
+      } else if (isPrompt && !run.isIsolated()) {
+        inLine.add(run);
       }
     } else {
       queue.remove(run);
       waiting.remove(run);
+      inLine.remove(run);
     }
   }
 }

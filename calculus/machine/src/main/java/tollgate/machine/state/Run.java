@@ -58,6 +58,8 @@ public final class Run implements Term {
   private boolean isBarred;
   private boolean hasWaitedForRoom;
   private boolean servesOthers;
+  private boolean isIsolated;
+  private int slices = 1;
   private long nextAuthor;
   private long nextActivations;
 
@@ -132,7 +134,9 @@ public final class Run implements Term {
       run.hasWaitedForRoom = in.bool();
       run.servesOthers = in.bool();
       run.goOnIn(in.nat(), in.nat());
-      run.payer = in.remaining() > 0 ? in.hash() : run.payer;
+      run.payer = in.remaining() >= Hash.BYTES ? in.hash() : run.payer;
+      run.isIsolated = in.remaining() > 0 && in.bool();
+      run.slices = in.remaining() > 0 ? in.u8() : 1;
     }
     return run;
   }
@@ -147,8 +151,14 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
+    boolean isMarked = isIsolated || slices > 1;
     boolean isAnothers = account != null && !account.payer().equals(payer);
-    if (isBarred || hasWaitedForRoom || servesOthers || nextActivations > 0 || isAnothers) {
+    if (isBarred
+        || hasWaitedForRoom
+        || servesOthers
+        || nextActivations > 0
+        || isAnothers
+        || isMarked) {
       out.bool(isBarred)
           .bool(hasWaitedForRoom)
           .bool(servesOthers)
@@ -158,6 +168,28 @@ public final class Run implements Term {
     if (isAnothers) {
       out.hash(payer);
     }
+    if (isMarked) {
+      out.bool(isIsolated).u8(slices);
+    }
+  }
+
+  /** How many it gets before it is long. */
+  public int slices() {
+    return slices;
+  }
+
+  public void setSlices(int count) {
+    slices = count;
+  }
+
+  /** Whether it is known to meet no other, so that nothing waits for it. Rules 8 mark none. */
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  /** Before it is added to the state. */
+  public void isolate() {
+    isIsolated = true;
   }
 
   @Override

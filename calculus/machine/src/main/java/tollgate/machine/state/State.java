@@ -245,6 +245,20 @@ public final class State {
     tally.ticks = ticks;
   }
 
+  public long clockMs() {
+    return tally.clockMs;
+  }
+
+  /** The first serial that was taken at that time. */
+  public long clockSerial() {
+    return tally.clockSerial;
+  }
+
+  public void setClock(long timeMs, long serial) {
+    tally.clockMs = timeMs;
+    tally.clockSerial = serial;
+  }
+
   public void add(Term term) {
     countStoring(term, 1);
     if (term instanceof Run run) {

@@ -30,6 +30,11 @@ final class Tally {
   long reservedUnits;
   long coveredPurses;
 
+  /** Where the plain contracts' clock has come to. It is stored only if it is not 0. */
+  long clockMs;
+
+  long clockSerial;
+
   // Not stored.
   long ticks;
   long pagesUsed;
@@ -51,6 +56,8 @@ final class Tally {
     firstReserving = in.remaining() > 0 ? in.nat() : 0;
     reservedUnits = firstReserving > 0 ? in.nat() : 0;
     coveredPurses = firstReserving > 0 ? in.nat() : 0;
+    clockMs = in.remaining() > 0 ? in.nat() : 0;
+    clockSerial = clockMs > 0 ? in.nat() : 0;
   }
 
   Encoder write(Encoder out) {
@@ -65,6 +72,9 @@ final class Tally {
     } else if (firstReserving > 0) {
       out.nat(0);
     }
-    return firstReserving > 0 ? out.nat(firstReserving).nat(reservedUnits).nat(coveredPurses) : out;
+    if (firstReserving > 0) {
+      out.nat(firstReserving).nat(reservedUnits).nat(coveredPurses);
+    }
+    return clockMs > 0 ? out.nat(clockMs).nat(clockSerial) : out;
   }
 }

@@ -35,7 +35,11 @@ public enum Family {
   /** The heir of a service that has gone. */
   ESTATE,
   /** The roots of the maps of the estates that money may yet come home to. */
-  OPEN_ESTATES;
+  OPEN_ESTATES,
+  /**
+   * The root of the set of times that calls have waited through, and when turns last had no time.
+   */
+  CUT_TIMES;
 
   private static final int SHIFT = Long.SIZE - Byte.SIZE;
 

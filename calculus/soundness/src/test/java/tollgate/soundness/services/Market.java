@@ -86,7 +86,7 @@ final class Market {
   List<Result> cut(long elapsedMs, List<DirectCall> calls) {
     timeMs += elapsedMs;
     ServiceCut cut = services.begin(++height, timeMs, new Purses(balances));
-    List<Result> due = cut.runDue(Long.MAX_VALUE);
+    List<Result> due = cut.runDue(Long.MAX_VALUE, 0);
     List<Result> called = calls.stream().map(cut::run).toList();
     List<Result> refunds = cut.closeAccounts();
     cut.finish().forEach(this::store);

@@ -82,10 +82,10 @@ sealed interface Inspection {
     if (ledger.remembersTooMany()) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.IDS.answer));
     }
-    if (!ledger.hasRoomForId(deployment.window())) {
+    if (!ledger.hasRoomForId(deployment.intent())) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.LONG_WINDOW.answer));
     }
-    if (ledger.isQueueFullFor(submission.payer())) {
+    if (ledger.isQueueFullFor(deployment.intent(), submission.payer())) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.PAYER_QUEUED.answer));
     }
     if (mustWaitInACrowd(ledger, deployment)) {
@@ -133,6 +133,15 @@ sealed interface Inspection {
     }
     if (fresh.balance() == 0 && !hasRunLately.test(submission.payer())) {
       return shortOfFunds(submission, 0, "the fuel");
+    }
+    if (!submission.deployment().intent().letsPayerPutUp(fresh.idDeposit())) {
+      String why =
+          "its signed ceiling is below the "
+              + fresh.idDeposit()
+              + " tokens that its long window takes, so it can run only in the last ten minutes of that. Sign it with a higher ceiling, or a shorter window";
+      return new Answered(
+          submission,
+          new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.TOO_EARLY, why)));
     }
     if (fresh.balance() < fresh.idDeposit()) {
       return shortOfFunds(submission, fresh.balance(), "the deposit that its long window takes");

@@ -35,6 +35,7 @@ final class AuthorityCheck implements Check {
   private final Map<Hash, Proposal> proposals = new HashMap<>();
   private final List<IntentWitness> witnesses;
   private final Findings findings;
+  private final QueuedTimes queued = new QueuedTimes();
   private final Map<Hash, Owners> accounts = new HashMap<>();
   private final Map<Spending, Long> spent = new HashMap<>();
 
@@ -45,6 +46,8 @@ final class AuthorityCheck implements Check {
 
   @Override
   public void onCut(Witness.Cut cut) {
+    Map<Hash, Long> finalMs = new HashMap<>();
+    cut.receipts().forEach(it -> finalMs.putIfAbsent(it.id(), queued.finalMsOf(it)));
     List<Receipt> accepted = cut.receipts().stream().filter(this::isOfInterest).toList();
     Map<Hash, Intent> intents = intentsOf(accepted, cut.height());
     List<Owners> changes = new ArrayList<>();
@@ -59,7 +62,12 @@ final class AuthorityCheck implements Check {
         }
         continue;
       }
-      judge(intent, receipt);
+      judge(
+          intent,
+          receipt,
+          QueuedTimes.areKeptIn(cut)
+              ? finalMs.getOrDefault(receipt.id(), receipt.timeMs())
+              : receipt.timeMs());
       if (receipt.status() == Receipt.Status.EXECUTED) {
         intent.change().ifPresent(intent.role() == Role.GUARDIANS ? proposed::add : changes::add);
       }
@@ -111,7 +119,7 @@ final class AuthorityCheck implements Check {
     return found;
   }
 
-  private void judge(Intent intent, Receipt receipt) {
+  private void judge(Intent intent, Receipt receipt, long ownMs) {
     findings.checked("authorities", 1);
     for (int i = 0; i < intent.signers().size(); i++) {
       PublicKey name = intent.signers().get(i);
@@ -119,7 +127,7 @@ final class AuthorityCheck implements Check {
       boolean holds =
           switch (i == 0 ? intent.role() : Role.OWNERS) {
             case OWNERS -> areEnough(name, approvers);
-            case LIMITED -> staysWithinLimits(intent, receipt);
+            case LIMITED -> staysWithinLimits(intent, receipt, ownMs);
             case GUARDIANS, SUCCESSORS -> mayRecover(intent, receipt.timeMs());
           };
       if (!holds || !areCurrent(name, approvers, intent.clauses().seats())) {
@@ -171,7 +179,7 @@ final class AuthorityCheck implements Check {
   }
 
   /** It counts what a receipt shows to have left the account, which the ledger counts at least. */
-  private boolean staysWithinLimits(Intent intent, Receipt receipt) {
+  private boolean staysWithinLimits(Intent intent, Receipt receipt, long ownMs) {
     Owners owners = accounts.get(Purse.of(intent.signers().getFirst()).address());
     if (owners == null) {
       return true;
@@ -179,7 +187,7 @@ final class AuthorityCheck implements Check {
     Owner holder = intent.approversOf(0).getFirst();
     LimitedKey key =
         owners.limited().stream().filter(it -> it.holder().equals(holder)).findAny().orElse(null);
-    if (key == null || receipt.timeMs() > key.limits().untilMs()) {
+    if (key == null || ownMs > key.limits().untilMs()) {
       return false;
     }
     boolean paysFuel = intent.purses().getFirst().policy().keys().contains(owners.name());

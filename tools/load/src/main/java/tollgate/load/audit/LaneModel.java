@@ -62,7 +62,7 @@ final class LaneModel implements ServiceModel {
 
   private boolean post(Call call) {
     for (Truck truck : trucks.values()) {
-      if (truck.dueMs() > call.receipt().timeMs()) {
+      if (truck.dueMs() > call.nowMs()) {
         trucks.remove(truck.claim());
         return truck.isPaid(call.drawn(), call);
       }
@@ -75,7 +75,7 @@ final class LaneModel implements ServiceModel {
     Truck truck =
         new Truck(
             call.receipt().id(),
-            Math.min(call.receipt().timeMs() + WAIT_MS, closesAtMs),
+            Math.min(call.nowMs() + WAIT_MS, closesAtMs),
             call.action() instanceof Action.Claim it ? addresses.apply(it.carrier()) : null);
     Map.Entry<String, List<Amount>> oldest = loads.pollFirstEntry();
     if (oldest != null) {

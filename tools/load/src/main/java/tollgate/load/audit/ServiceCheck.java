@@ -55,12 +55,16 @@ final class ServiceCheck implements Check {
       long finalMs = queued.finalMsOf(receipt);
       if (!receipt.isQueued() && receipt.refusal() == null) {
         Line.Sent sent = subject.sent(receipt.id());
-        take(receipt, sent == null ? null : sent.planned().action(), finalMs);
+        take(
+            receipt,
+            sent == null ? null : sent.planned().action(),
+            finalMs,
+            QueuedTimes.areKeptIn(cut) ? finalMs : receipt.timeMs());
       }
     }
   }
 
-  private void take(Receipt receipt, @Nullable Action action, long finalMs) {
+  private void take(Receipt receipt, @Nullable Action action, long finalMs, long nowMs) {
     boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
     List<Name> names = receipt.effects().names();
     if (!isFollowUp && action instanceof Action.Opening opening) {
@@ -88,6 +92,7 @@ final class ServiceCheck implements Check {
     var call =
         new ServiceModel.Call(
             receipt,
+            nowMs,
             program,
             action,
             subject.money(receipt.movements().debits()),
@@ -122,7 +127,7 @@ final class ServiceCheck implements Check {
       return call.faulted("no-contract", _ -> true);
     }
     if (call.program() == Example.CLOSE) {
-      service.endMs = Math.min(service.endMs, receipt.timeMs());
+      service.endMs = Math.min(service.endMs, call.nowMs());
       service.isClosed = true;
     } else if (call.program() == Example.BOARD_CLAIM_LOAD && call.paid().isEmpty()) {
       byDeployment.put(receipt.id(), service);

@@ -24,11 +24,13 @@ interface ServiceModel {
   /**
    * A receipt with the money that it moved, fuel and deposits apart.
    *
+   * @param nowMs the time that a call saw
    * @param program absent for a follow-up
    * @param action absent if the record lacks the deployment
    */
   record Call(
       Receipt receipt,
+      long nowMs,
       @Nullable Example program,
       @Nullable Action action,
       List<Amount> drawn,

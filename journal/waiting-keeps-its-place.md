@@ -1,0 +1,63 @@
+# Waiting changes no outcome
+
+**Problem.** Rules 8 made a final block binding by a queue, but let later deployments overtake it. Each thing that this harmed had a patch that predicted where a queued call would go. Model testers then showed a guardian taking an account past a timely cancel, an escrow refunding a shipper past a timely confirmation, bids lost to `now()`, to a broker and to an extension, and a service with a timer in every cut that never left the queue.
+
+**The rule (rules 9).** A deployment keeps the time and the place that finality gave it, and whatever it may touch stays behind it. [The promises](../docs/promises.md#waiting) state it, and [the ledger's page](../ledger/README.md#the-queue) has the mechanics.
+
+| Part | Job |
+|---|---|
+| `Touches` | The lines that a deployment stands in: each service in its footprint, one for all plain contracts, one for each account whose keys it changes |
+| `Reason` | Why it waits, and the one table of what each reason keeps |
+| `Lines`, `QueueOrder` | Which queued ones are first in all their lines, and the order in which a cut takes them |
+| `Lineup`, `RunInOrder` | Hold the merge and the run to the lines |
+| `TurnOrder`, `DueTurns`, `CutTimes` | Services' timers, upgrades and ends in the same lines |
+| The machine's `Clock` | One time for plain contracts, which passes through the times of waiting calls |
+| `RunWithOvertaking`, `Deadlines` | Rules 8 and earlier, unchanged |
+
+## Options
+
+Only the chosen ones were built. The others were judged by reading.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| One line, or many | One for each service and account, and one for plain contracts | One for all is exact, but a flood on one service then stops payments |
+| Plain contracts | A clock in the machine. A later call starts only once earlier ones have had their slices | A watermark for timers alone leaves `now()`, and the order of two calls, to strangers. Launching later calls as prompt runs would pay for all of them from the prompt bucket, an eighth of a cut's work, and could keep a backlog alive |
+| A revocation behind the account's own calls | It does not wait, and stops them | Waiting gives the very same outcomes as a large ledger, but a thief could then delay the revocation by parking one call in a long line |
+| The time of a timer that waited | That of the first cut at or after it was due, from a log that is kept only while calls wait | Its due time makes `at now()` stand still, and replays every period after an outage. The next waiting call's time loses periods of a rent |
+| Timers that call other services | They hold those lines as far as a cut's share for timers reaches | A stored index of them would be exact. But timers pass no door, so anyone could then stall any service with timers that were set long before |
+| Timers that never catch up | After 10 s, and an eighth of a cut spent on them, their service gets a held clock and leaves its line | Without this, one call to such a service holds all that it imports for as long as the fuel lasts. Taking the *call's* place away would let strangers' timers cost it its deadline |
+| A plain call that is slow before it sends | It stays prompt for 16 slices, as long as a heavy direct call holds its line. Only one whose steps could take more is refused | Rules 8 refused all past one slice, and so a thousand rows. Dropping the refusal would turn it back into a silent loss |
+| A busy payer | Only its isolated deployments wait for it | In line, its own loops would hold everyone |
+| A service that may have ended | Decided when the call runs, and refused at no charge | Putting the call off by a cut lets a heartbeat hold a line to one cut's arrivals a cut |
+| A timer in the same cut as its setter | A `follow-up` of its own, after the call's receipt | Joined, its abort would mark a call as faulted that took effect. Waiting for the next cut never drains a queue |
+| Notice of an upgrade or recovery | From when it runs | From finality, its sender could hide it in the queue |
+
+An old `now()` is safe only if the code can learn nothing later. That is why a service's lines include the imports of its *posted* upgrade, why a call that was final before its import takes a new place, and why a timer that anything may have passed takes a later time.
+
+## The test
+
+`SameOutcomesTest` plays each seeded history on a ledger whose cuts hold everything and on one whose cuts hold 12. Every call and timer reports its `now()` and how many came before it. Under rules 8 the two differ.
+
+Its first run found one difference: a plain timer for `now()` fired at the old time if the clock had stood still over a cut's end. The clock now stores its first serial.
+With first slices a fifth of the real ones, one seed of six ordered a service's message and a plain call of the *same* time differently. Order within one time was never promised, so the test keeps the real least slice.
+
+## Cost
+
+- A service's callers wait behind its heavy calls and its due timers, and all plain calls and timers wait behind the oldest plain call. With no queue and no overdue timer, a call works out no lines.
+- In a full ledger the plain line moves by one way out a cut.
+- The rate under a flood, and on the main job, has **not been measured**.
+
+## Left
+
+| What | How |
+|---|---|
+| Doors admit heavy calls faster than they run, so lines can be minutes long | `Ticket.ticks` is each queued one's declared work. Sum it by line in `Lines`, give it in `QueueLoad`, and have doors refuse a call whose line holds over a second or two. Drop the door's own shadow of the queue. Add the metric and the alert |
+| Funds are checked at its turn. So a sender can drain or fill a purse once it knows more, and so call off or arm a queued call. A plain call can also read a service's later state through a view | Debit the demand when a call is queued, in its first receipt. Keep a last time with each service, and let a view of a later one end the run's claim to the old time |
+| Payments and draws on an asset stand in no line. A queued freeze can be overtaken, and so can a payment to a service's address | A shared place in the issuer's line, as signers have in an account's |
+| A receipt does not say that a call lost its place, or which time it saw then | A note under the zero address, as `after H` is |
+| One flood of timers gives every overdue timer a later time | Keep that mark with each service |
+| The merge still tries a call in a full ledger, and a cut takes one | Accept such calls "on trial", and let `WayOut` be a list that the machine tries in order when the cut runs |
+| A way out is not refilled or paid for, and services reserve no room | Add its units to the program's deposit, refill it from what the contract frees, and let anyone top it up |
+| Six refusals share `no-room` | Let clients pass over unknown tags first |
+| An unfunded entry can be queued | Refuse one whose payer lacks its fuel. That alone does not help, since a program of no steps needs none |
+| A payment that is signed again by other keys has another id | Remember the id without approvers, seats and role, once accepted |

@@ -1,0 +1,267 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.codec.Workers;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Accepted;
+import tollgate.machine.Machine;
+import tollgate.machine.Need;
+import tollgate.machine.Outcome;
+import tollgate.machine.WayOut;
+import tollgate.machine.Ways;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Call;
+import tollgate.protocol.Refusal;
+import tollgate.runtime.Services;
+
+/**
+ * Runs a merged cut in the order of the {@link Lineup}, and queues what it has no time for. A
+ * ruling rests only on those before it, so any accepted one may be left to wait, with all that is
+ * behind it in its lines: that only leaves more in the purses.
+ */
+final class RunInOrder {
+  private final Merged merged;
+  private final Books books;
+  private final DirectCalls direct;
+  private final Lineup lineup;
+  private final Verdicts verdicts;
+  private final List<Candidate> order;
+  private final List<Ruling> rulings;
+
+  /** By position, those that the merge accepted or refused and the cut has no time for. */
+  private final BitSet left = new BitSet();
+
+  private int arrivals;
+
+  RunInOrder(Merged merged, Lineup lineup, Verdicts verdicts) {
+    this.merged = merged;
+    this.books = merged.books();
+    this.direct = merged.direct();
+    this.lineup = lineup;
+    this.verdicts = verdicts;
+    this.order = merged.order();
+    this.rulings = new ArrayList<>(merged.rulings());
+  }
+
+  /** Puts what rules 8 left in the queue into its lines, with the times that it came at. */
+  static void adoptQueue(Books books) {
+    FinalQueue queue = books.queue();
+    Touches touches = new Touches(books);
+    Map<Hash, VerifiedProgram> programs = new HashMap<>();
+    for (FinalQueue.Place place : queue.withoutTickets()) {
+      VerifiedProgram program = programs.computeIfAbsent(place.program(), queue::program);
+      Call call = Call.of(queue.intentAt(place), program).orThrow();
+      queue.change(call, touches.linesOf(call), ticketOf(call, true, books));
+    }
+  }
+
+  Outcome run(Workers workers) {
+    int end = merged.end();
+    long priorTicks = merged.priorTicks(end);
+    BitSet accepted = new BitSet();
+    for (int position = 0; position < order.size(); position++) {
+      Ruling ruling = rulings.get(position);
+      if (position >= end && (ruling == Ruling.Plain.ACCEPT || ruling instanceof Ruling.Refuse)) {
+        leave(position);
+      } else if (ruling == Ruling.Plain.ACCEPT) {
+        accepted.set(position);
+      }
+      Candidate candidate = order.get(position);
+      if (!lineup.isPlaced(candidate) || !(accepted.get(position) || keepsPlace(position))) {
+        lineup.onGone(candidate);
+      }
+    }
+    direct.begin(order.size(), priorTicks, merged.elapsedMs(), lineup);
+    walk(walk(accepted, true), false).stream().forEach(this::leave);
+    direct.store(workers);
+    WayOut wayOut = merged.room().confirm(order, rulings);
+    List<Accepted> plain = plainInOrder();
+    Machine.OpenCut open = merged.open(wayOut, plain, priorTicks, workers);
+    leaveUnstarted(plain, open);
+    enact();
+    return open.close(verdicts.idsToKeep(), verdicts::wasOpen);
+  }
+
+  /**
+   * Runs direct calls, and readies the way of plain ones. Returns those that it put off.
+   *
+   * @param isShared whether those that have waited get only half of the time
+   */
+  private BitSet walk(BitSet positions, boolean isShared) {
+    BitSet putOff = new BitSet();
+    Lineup.Stops stops = lineup.new Stops();
+    Set<Hash> waitingPayers = new HashSet<>();
+    Lookahead lookahead = new Lookahead();
+    for (int at = positions.nextSetBit(0), read = 0; at >= 0; at = positions.nextSetBit(at + 1)) {
+      if (at >= read) {
+        read = Math.min(order.size(), at + Lookahead.BATCH);
+        lookahead.starts(order, at, read);
+      }
+      Candidate candidate = order.get(at);
+      boolean isHalved = isShared && candidate.origin() == null;
+      boolean yields =
+          candidate.ready() != null
+              && !waitingPayers.isEmpty()
+              && waitingPayers.contains(candidate.call().payer());
+      if (yields || stops.holdsBack(candidate) || !advance(at, isHalved)) {
+        stops.add(candidate);
+        putOff.set(at);
+        if (isShared && candidate.origin() == null && candidate.ready() != null) {
+          waitingPayers.add(candidate.call().payer());
+        }
+      } else {
+        lineup.onGone(candidate);
+      }
+    }
+    return putOff;
+  }
+
+  private boolean advance(int position, boolean isHalved) {
+    Candidate candidate = order.get(position);
+    long timeMs = lineup.timeOf(candidate);
+    boolean isDirect = candidate.ready() != null;
+    if (isDirect && !direct.hasTimeFor(candidate, isHalved)) {
+      return false;
+    }
+    if (direct.hasTurnsLeft()
+        && !candidate.isIsolated()
+        && !direct.runTurnsBefore(lineup.linesOf(candidate), timeMs, isHalved)) {
+      return false;
+    }
+    if (!isDirect) {
+      // A way out runs before all else in the machine.
+      boolean isNext = !merged.room().isWayOut(candidate) || direct.firstLetterMs() >= timeMs;
+      if (isNext) {
+        direct.makeWayFor(candidate, timeMs);
+      }
+      return isNext;
+    }
+    Refusal ended = merged.standing().refusalByEnd(candidate);
+    if (ended != null) {
+      rulings.set(position, new Ruling.Refuse(ended));
+    } else {
+      direct.run(candidate, timeMs, books.queue().size() > 0 ? lineup.linesOf(candidate) : null);
+    }
+    return true;
+  }
+
+  /** Services' messages must all start, and so must the calls that were final before the last. */
+  private List<Accepted> plainInOrder() {
+    List<Accepted> sure = new ArrayList<>();
+    long lastLetterMs = 0;
+    for (Post.Mail mail : direct.mail()) {
+      sure.add(verdicts.post(mail));
+      lastLetterMs = Math.max(lastLetterMs, direct.timeOf(mail.deployment()));
+    }
+    List<Accepted> others = new ArrayList<>();
+    for (int position = 0; position < order.size(); position++) {
+      Candidate candidate = order.get(position);
+      if (rulings.get(position) == Ruling.Plain.ACCEPT && !merged.runsEarly(candidate)) {
+        boolean isSure = !candidate.isIsolated() && lineup.timeOf(candidate) < lastLetterMs;
+        Accepted accepted = candidate.accepted(candidate.id(), merged.pricing().imports());
+        (isSure ? sure : others).add(accepted);
+        if (!candidate.isIsolated()) {
+          Need need = Objects.requireNonNull(candidate.need());
+          direct.allowSlices(candidate.id(), Ways.slicesOf(need, accepted.imports()));
+        }
+      }
+    }
+    sure.sort(Comparator.comparingLong(direct::timeOf));
+    direct.handOver(sure.size(), lineup.awaitedSinceMs(Services.PLAIN_LINE));
+    sure.addAll(others);
+    return sure;
+  }
+
+  private void leaveUnstarted(List<Accepted> plain, Machine.OpenCut open) {
+    Set<Hash> unstarted = new HashSet<>();
+    plain.subList(open.started(), plain.size()).forEach(it -> unstarted.add(it.id()));
+    for (int position = 0; position < order.size(); position++) {
+      Hash id = order.get(position).id();
+      if (rulings.get(position) == Ruling.Plain.ACCEPT
+          && (open.hasPassedOver(id) || (!unstarted.isEmpty() && unstarted.contains(id)))) {
+        leave(position);
+      }
+    }
+  }
+
+  private void leave(int position) {
+    left.set(position);
+    rulings.set(position, Ruling.Plain.CROWDED_OUT);
+  }
+
+  private boolean keepsPlace(int position) {
+    return rulings.get(position) == Ruling.Plain.CROWDED_OUT
+        && (left.get(position) || merged.standing().reasonOf(order.get(position)).keepsPlace());
+  }
+
+  private void enact() {
+    Remainders remainders = new Remainders(order, rulings, merged.pricing().balances());
+    Touches touches = new Touches(books);
+    for (int position = 0; position < order.size(); position++) {
+      Candidate candidate = order.get(position);
+      Ruling ruling = rulings.get(position);
+      if (ruling == Ruling.Plain.CROWDED_OUT) {
+        keepWaiting(candidate, keepsPlace(position), touches, remainders);
+        continue;
+      }
+      verdicts.enact(ruling, candidate, position, remainders);
+      if (ruling == Ruling.Plain.DELAY && merged.standing().reasonOf(candidate).keepsId()) {
+        verdicts.bindDelayed(candidate, remainders);
+      }
+    }
+    for (Entries.Surplus entry : merged.surplus()) {
+      if (!verdicts.dropIfCopy(entry)
+          && verdicts.bindOrDrop(entry.call(), entry.origin(), false, remainders)) {
+        queue(entry.call(), entry.origin().lane(), true, touches);
+      }
+    }
+  }
+
+  /** One that has no place yet, or has lost it, takes the last in its lines. */
+  private void keepWaiting(
+      Candidate candidate, boolean keepsPlace, Touches touches, Remainders remainders) {
+    Call call = candidate.call();
+    Candidate.Origin origin = candidate.origin();
+    if (origin != null) {
+      if (verdicts.bindOrDrop(call, origin, !keepsPlace, remainders)) {
+        queue(call, origin.lane(), keepsPlace, touches);
+      }
+    } else if (!books.queue().contains(call.id())) {
+      if (keepsPlace && verdicts.bindDelayed(candidate, remainders)) {
+        books.delayed().remove(call.id());
+        queue(call, candidate.lane(), true, touches);
+      }
+    } else if (!keepsPlace) {
+      if (!verdicts.refuseIfBlockedForLong(candidate, remainders)) {
+        books.queue().change(call, List.of(), ticketOf(call, false, books));
+      }
+    } else if (!lineup.isPlaced(candidate)) {
+      books.queue().remove(call.id());
+      queue(call, candidate.lane(), true, touches);
+    }
+  }
+
+  private void queue(Call call, int lane, boolean keepsPlace, Touches touches) {
+    CheckedCut cut = merged.cut();
+    books
+        .queue()
+        .add(
+            call,
+            keepsPlace ? touches.linesOf(call) : List.of(),
+            ticketOf(call, keepsPlace, books),
+            new FinalQueue.Arrival(lane, cut.height(), cut.timeMs(), arrivals++));
+  }
+
+  private static Ticket ticketOf(Call call, boolean keepsPlace, Books books) {
+    return Ticket.of(call, books.limits().size().lightTicks(), keepsPlace);
+  }
+}

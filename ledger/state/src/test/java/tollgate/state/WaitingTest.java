@@ -1,0 +1,407 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.crypto.PublicKey;
+import tollgate.kernel.CutLimits;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
+import tollgate.protocol.Amount;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Guardians;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Owner;
+import tollgate.protocol.Owners;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Role;
+import tollgate.protocol.Window;
+import tollgate.state.CheckedCut.Entry;
+import tollgate.state.ServiceStory.Published;
+
+/**
+ * A deployment keeps the time and the place that finality gave it. A cut takes in 32 here. {@code
+ * -Dtollgate.rules=RULES_8} shows what rules 8 did.
+ */
+class WaitingTest {
+  private static final Budget SMALL =
+      Budget.DEFAULT.within(
+          new CutLimits(
+              new CutLimits.Size(32, 8, 8_000_000, 5_000_000, 1_000_000, 1_500_000, 32_000),
+              CutLimits.STANDARD.runs(),
+              CutLimits.STANDARD.waiting()));
+
+  private static final Edition RULES =
+      Edition.valueOf(System.getProperty("tollgate.rules", Edition.NEWEST.name()));
+
+  private static final String TENDER =
+      """
+      ends never {
+        cell best: Stack
+        method open() { close() at now() + 5000 }
+        method bid(offer: Stack) {
+          require now() < dueMs else "too late"
+          if (count(offer) > count(best)) { best = offer }
+        }
+        private method close() { deposit(best, owner) }
+      }""";
+
+  private static final String LOOP =
+      "new go in { go!(300) | contract go(@n) = { if (n > 0) { go!(n - 1) } } }";
+
+  private static final Owners FIRST = Owners.first(keyOf(1));
+
+  private Exchange exchange = new Exchange(RULES, SMALL, Exchange.FUEL, Tariff.DEVELOPMENT);
+  private ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void aFinishStaysBehindACancelThatWasFinalInTime() {
+    Owners guarded = FIRST.guardedBy(1, List.of(keyOf(2)), Guardians.DELAY_MS_MIN);
+    Owners taken = guarded.recoveredBy(1, List.of(keyOf(10)));
+    exchange.cut(byOwners(FIRST, guarded));
+    exchange.cut(recovery(taken, Role.GUARDIANS, new Owner(keyOf(2), 0)));
+
+    queue(byOwners(guarded, guarded.renewed()));
+    exchange.nowMs += Guardians.DELAY_MS_MIN;
+    exchange.cut(recovery(taken, Role.SUCCESSORS, taken.keys().getFirst()));
+    exchange.settle();
+
+    assertThat(exchange.ledger.proveOwners(FIRST.address()).owners()).contains(guarded.renewed());
+  }
+
+  @Test
+  void aStolenKeysLaterPaymentStaysBehindItsRevocation() {
+    queue(byOwners(FIRST, FIRST.replacedBy(1, List.of(keyOf(10)))));
+    Entry theft = exchange.transfer(1, 2, 500);
+    exchange.cut(theft);
+    exchange.settle();
+
+    assertThat(exchange.answer(theft).status()).isEqualTo(Receipt.Status.REFUSED);
+    assertThat(exchange.money(1)).isEqualTo(MONEY);
+  }
+
+  @Test
+  void aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys() {
+    exchange.cutOf(List.of(many(400, _ -> exchange.deploy(1, "Nil"))));
+    Intent change = intentOf(byOwners(FIRST, FIRST.replacedBy(1, List.of(keyOf(10)))));
+
+    assertThat(
+            exchange.ledger.isQueueFullFor(intentOf(exchange.transfer(1, 2, 1)), FIRST.address()))
+        .isTrue();
+    assertThat(exchange.ledger.isQueueFullFor(change, FIRST.address())).isFalse();
+  }
+
+  @Test
+  void aQueuedCallSeesTheTimeAtWhichItWasFinal() {
+    Entry bid = queuedBid();
+    exchange.nowMs += 20_000;
+    exchange.runOut();
+
+    assertThat(exchange.fate(bid)).isEqualTo("EXECUTED");
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 10);
+  }
+
+  @Test
+  void soDoesOneThatRules8Queued() {
+    use(new Exchange(Edition.RULES_8, SMALL, Exchange.FUEL, Tariff.DEVELOPMENT));
+    Entry auction = exchange.auction("vase", 5_000);
+    exchange.cut(auction);
+    Entry bid = queuedBid();
+    queue(exchange.bid(1, "vase", auction, 20));
+    exchange.nowMs += 20_000;
+    exchange.switchRulesInNextCut();
+    exchange.cut(exchange.bid(2, "vase", auction, 99));
+    exchange.runOut();
+
+    assertThat(exchange.fate(bid)).isEqualTo("EXECUTED");
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 30);
+  }
+
+  @Test
+  void aPlainDeadlineWaitsForABidThatAServicePassesOn() {
+    Published bid =
+        story.deployPlain(
+            "bid",
+            """
+            purse w
+            new bid, got in {
+              publish bid | contract bid(@offer: Stack) = { got!(offer) } |
+              for (@offer <- got) { deposit(offer, w) | retire() } until now() + 5000 else { retire() }
+            }""");
+    Published broker =
+        story.deploy(
+            "broker",
+            "ends never { method place(offer: Stack) { bid!(offer) else abort \"over\" } }",
+            bid);
+
+    queue(story.block(1, "broker.place(draw(wallet, 10))", broker));
+    exchange.nowMs += 20_000;
+    exchange.runOut();
+
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 10);
+  }
+
+  @Test
+  void aDeadlineWaitsForTheCallOfABusyPayer() {
+    use(new Exchange(RULES, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT));
+    Entry auction = exchange.auction("vase", 400);
+    exchange.cut(auction);
+    exchange.cutOf(List.of(many(300, _ -> exchange.deploy(1, LOOP))));
+
+    exchange.cut(exchange.bid(1, "vase", auction, 10));
+    exchange.nowMs += 400;
+    exchange.runOut();
+
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 10);
+  }
+
+  @Test
+  void queuedBidsThatAskForMoreTimeThanIsLeftDoNotCloseTheLot() {
+    Published lot = lotThatEndsBy(exchange.nowMs + 5_000);
+    List<Entry> bids = many(3, _ -> story.block(1, "lot.bid()", lot));
+
+    queue(bids.toArray(Entry[]::new));
+    exchange.nowMs += 20_000;
+    Entry late = story.block(2, "lot.bid()", lot);
+    exchange.cut(late);
+    exchange.settle();
+
+    assertThat(bids).extracting(exchange::fate).containsOnly("EXECUTED");
+    assertThat(exchange.fate(late)).isEqualTo("import-retired");
+  }
+
+  @Test
+  void aBidAfterTheFirstCloseWaitsForOneThatPutsItOff() {
+    Published lot = lotThatEndsBy(exchange.nowMs + 500_000);
+
+    queue(story.block(1, "lot.bid()", lot));
+    exchange.nowMs += 20_000;
+    Entry second = story.block(2, "lot.bid()", lot);
+    exchange.cut(second);
+    exchange.settle();
+
+    assertThat(exchange.fate(second)).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial() {
+    use(new Exchange(RULES, Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10)));
+    Entry real = escrow("real", 1_000_000 + 30_000);
+    Entry other = escrow("other", Long.MAX_VALUE / 4);
+    Published log =
+        story.deployPlain(
+            "log",
+            "new log, lines in { publish log | contract log(@s: String) = { if (s != \"\") { lines!(s) } else { for (_ <= lines) { Nil } } } }");
+    for (int bytes : new int[] {10_000, 1_000, 1}) {
+      String source = "param s: String\nimport log from \"log.rho\"\nlog!(s)";
+      Entry line;
+      do {
+        line = story.entry(7, source, List.of(new Data.Text("x".repeat(bytes))), log);
+        exchange.cut(line);
+        exchange.settle();
+      } while (exchange.fate(line).equals("EXECUTED"));
+    }
+    exchange.nowMs = 1_000_000 + 29_500;
+
+    exchange.cutOf(List.of(many(40, _ -> confirm(3, other, "other"))));
+    exchange.cut(confirm(1, real, "real"));
+    exchange.settle();
+
+    assertThat(exchange.money(2)).isEqualTo(MONEY + 100);
+  }
+
+  @Test
+  void theQueueDrainsThoughATimerIsDueInEveryCut() {
+    Published jobs =
+        story.deploy(
+            "jobs",
+            "ends never { method post() { done() at now() + 50 }\nprivate method done() { emit(1) } }");
+    IntFunction<Entry> post = i -> story.block(i % Exchange.USERS, "jobs.post()", jobs);
+    for (int cut = 0; cut < 20; cut++) {
+      exchange.cutOf(List.of(many(45, post)));
+    }
+    assertThat(exchange.ledger.delayedCount()).isGreaterThan(200);
+
+    for (int cut = 0; cut < 40; cut++) {
+      exchange.cutOf(List.of(many(4, post)));
+    }
+
+    assertThat(exchange.ledger.delayedCount()).isZero();
+  }
+
+  @Test
+  void aFloodOnOneServiceHoldsUpNeitherPaymentsNorOtherServices() {
+    Published mill =
+        story.deploy(
+            "mill", "ends never { method grind() { %s } }".formatted(CutSharesTest.HASHING));
+    Published desk = story.deploy("desk", "ends never { method ping() { } }");
+    exchange.cutOf(List.of(many(100, i -> story.block(i % 4, "mill.grind()", mill))));
+
+    for (int cut = 0; cut < 4; cut++) {
+      List<Entry> others = List.of(exchange.transfer(1, 2, 1), story.block(1, "desk.ping()", desk));
+      exchange.cutOf(List.of(others));
+      assertThat(others).extracting(exchange::fate).containsOnly("EXECUTED");
+    }
+    assertThat(exchange.ledger.delayedCount()).isGreaterThan(50);
+  }
+
+  @Test
+  void timersThatNeverCatchUpHoldOthersUpOnlyForAWhile() {
+    Published desk = story.deploy("desk", "ends never { method ping() { } }");
+    String pay = "param to: Address\ndeposit(draw(payer, 1000000), to)";
+    exchange.cut(exchange.deploy(0, pay, Exchange.address(Exchange.wallet(0))));
+    Published hog =
+        story.deploy(
+            "hog",
+            """
+            ends never {
+              cell fuel: Stack = draw(owner, 1_000_000)
+              method start() { try spin(now()) at now() }
+              method ping() { desk.ping() }
+              private method spin(t: Int) {
+                %s
+                try spin(t + 1) at t + 1 from fuel else ()
+              }
+            }"""
+                .formatted(CutSharesTest.HASHING),
+            desk);
+    exchange.cut(story.block(1, "hog.start()", hog));
+    exchange.cut();
+    exchange.cut(story.block(1, "hog.ping()", hog));
+    Entry honest = story.block(2, "desk.ping()", desk);
+    exchange.cut(honest);
+
+    exchange.nowMs += 10_000;
+    exchange.cut();
+    exchange.cut();
+
+    assertThat(exchange.fate(honest)).isEqualTo("EXECUTED");
+    Entry next = story.block(2, "desk.ping()", desk);
+    assertThat(exchange.cut(next).hasCarriedWork()).isTrue();
+    assertThat(exchange.fate(next)).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void aQueuedRunGetsItsReceiptsInOrderAndItsSignerHearsOfTheFirstAndLast() {
+    exchange.lifetimeMs = Window.BRIEF_MS_MAX + 30_000;
+    Entry job =
+        exchange.deployFrom(
+            Exchange.main(1),
+            1,
+            Exchange.prove("purse w\n" + LOOP.replace("300", "100000")),
+            it -> it);
+    exchange.lifetimeMs = Exchange.LIFETIME_MS;
+
+    queue(job);
+    exchange.nowMs += 2 * Window.BRIEF_MS_MAX;
+    exchange.settle();
+    exchange.nowMs += 20_000;
+    exchange.cut();
+
+    List<Receipt> all =
+        exchange.receipts.stream().filter(it -> it.id().equals(job.authorized().id())).toList();
+    assertThat(all.subList(0, all.size() - 2))
+        .hasSizeGreaterThan(1)
+        .allMatch(it -> it.status() == Receipt.Status.RUNNING);
+    assertThat(all.getLast().status()).isEqualTo(Receipt.Status.FOLLOW_UP);
+    assertThat(List.of(all.getFirst(), exchange.answer(job)))
+        .allMatch(
+            it -> it.movements().credits().contains(new Amount(Exchange.wallet(1).address(), 0)));
+    assertThat(exchange.ledger.held(Exchange.main(1).address())).isZero();
+  }
+
+  @Test
+  void aLaneOwesForAProgramOnlyWhileItHasACallOfItQueued() {
+    exchange.cutOf(
+        List.of(
+            many(40, _ -> exchange.deploy(1, "Nil")), many(400, _ -> exchange.deploy(2, "Nil"))));
+    assertThat(exchange.ledger.queuedBytes()).containsOnlyKeys(0, 1);
+
+    IntStream.range(0, 6).forEach(_ -> exchange.cut());
+
+    assertThat(exchange.ledger.queuedBytes()).containsOnlyKeys(1);
+  }
+
+  private Entry queuedBid() {
+    story.name("dueMs", exchange.nowMs + 5_000);
+    Published tender = story.deploy("tender", TENDER);
+    story.call(0, "tender.open()", tender);
+    Entry bid = story.block(1, "tender.bid(draw(wallet, 10))", tender);
+    queue(bid);
+    return bid;
+  }
+
+  private Published lotThatEndsBy(long latestMs) {
+    return story.deploy(
+        "lot",
+        "ends by %d to owner { on start { endAt(now() + 5000) }\nmethod bid() { endAt(now() + 60000) } }"
+            .formatted(latestMs));
+  }
+
+  private Entry escrow(String shipment, long deadlineMs) {
+    Entry escrow =
+        exchange.deploy(
+            0,
+            Exchange.example("escrow.rho"),
+            new Data.Text(shipment),
+            Exchange.address(Exchange.main(1)),
+            Exchange.address(Exchange.wallet(2)),
+            new Data.Int(100),
+            new Data.Int(deadlineMs));
+    exchange.cut(escrow);
+    return escrow;
+  }
+
+  private Entry confirm(int user, Entry escrow, String shipment) {
+    return exchange.call(
+        user,
+        Exchange.example("confirm.rho"),
+        escrow,
+        "confirm/" + shipment,
+        new Data.Text(shipment));
+  }
+
+  /** Has calls that user 1 pays for be final behind a crowd. */
+  private void queue(Entry... calls) {
+    List<Entry> entries = many(150, _ -> exchange.deploy(1, "Nil"));
+    entries.addAll(List.of(calls));
+    exchange.cutOf(List.of(entries));
+    assertThat(calls).noneMatch(exchange::isAnswered);
+  }
+
+  private Entry byOwners(Owners present, Owners next) {
+    return Resigning.with(
+        exchange.deploy(1, EmptyBlock.PROGRAM, it -> it),
+        it -> it.approvedBy(FIRST.name(), present.keys()).changingTo(next));
+  }
+
+  private Entry recovery(Owners next, Role role, Owner approver) {
+    return Resigning.asRecovery(
+        exchange.deploy(1, EmptyBlock.PROGRAM, it -> it), next, role, approver);
+  }
+
+  private void use(Exchange other) {
+    exchange = other;
+    story = new ServiceStory(other);
+  }
+
+  private static Intent intentOf(Entry entry) {
+    return entry.authorized().deployment().intent();
+  }
+
+  private static PublicKey keyOf(int user) {
+    return DevelopmentPurses.key(user).publicKey();
+  }
+
+  private static List<Entry> many(int count, IntFunction<Entry> entry) {
+    return new ArrayList<>(IntStream.range(0, count).mapToObj(entry).toList());
+  }
+}
