@@ -10,4 +10,4 @@
 **Cause.** All first values are statements of one routine, which a `return` ends with success.
 
 **Fix.** A `return` in a first value is refused, at a first deployment too, and the advice there is an `else` with a value.
-It is a fault and no error of compiling, so a running service that has one is called flawed, with the reason, and its source is not called false. The ledger still runs such bytes.
+The ledger still runs such bytes, and a running service that has them can still be called: its first values are past. At first the command refused such calls as flawed, and a second model tester showed that this locked out the savers of a sound service.

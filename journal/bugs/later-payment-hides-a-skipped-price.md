@@ -12,4 +12,7 @@
 **Fix.** Where the caller's amount may choose the way, it also compares what is paid before the ways meet. A new home that is not the caller's counts as a payment, and giving the stack back to `caller()` does not make up for the skip.
 Paying all of it to another still does, so a fee on large payments alone is sound. So does `refund`, which is how the manual says to mean it.
 
-**Left.** An `emit` is no change, since a call may decline with an event. [A timer that is handed the stack](price-skipped-in-a-timer.md) is not covered.
+**What a second model tester found.** The first fix also stopped calls to running services, and three sound shops locked out their savers. A skipped price costs only the service's owner, so it now stops only the proving of a source.
+Those three sources are still refused, as they were on 0.8.0 without their last line, until they end with `refund(pay)`. Change that a private method gives, or that goes to `home(pay)`, got past, and no longer does.
+
+**Left.** An `emit` is no change, since a call may decline with an event. [Three other ways](price-skipped-in-a-timer.md) are not covered.

@@ -10,3 +10,4 @@
 **Cause.** The review knew every version that can answer a name, but the three walks over imports knew only a service's upgrade.
 
 **Fix.** `RunningContract.answering` lists the versions, and the review, the powers and the walk for `name` all take their imports from it.
+A second model tester got past that by upgrading another name of the same program, which shares its money. The upgrades of all its names now count.

@@ -84,7 +84,10 @@ final class ServiceProver implements ServiceImport.Resolver {
     List<Diagnostic> faults =
         options.allowsFaults()
             ? List.of()
-            : Stream.concat(compiled.faults().stream(), Shortfalls.in(code).stream()).toList();
+            : Stream.concat(
+                    built == null ? compiled.faults().stream() : Stream.empty(),
+                    Shortfalls.in(code).stream())
+                .toList();
     if (!faults.isEmpty()) {
       return unproved(faults);
     }

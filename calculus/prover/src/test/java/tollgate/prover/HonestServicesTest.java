@@ -39,14 +39,13 @@ class HonestServicesTest {
   }
 
   @Test
-  void aRunningServiceWithSuchAValueIsCalledFlawedAndNotFalse() {
+  void aRunningServiceWithSuchAValueCanStillBeCalled() {
     String source = SHOP.formatted(NEW_CELLS.formatted("else return"));
     VerifiedProgram built =
         Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
 
     assertThat(SourceCheck.of(built, Imports.NONE)).isEqualTo(SourceCheck.MATCHES);
-    assertThat(Inspection.objectionToBuilt(built, Map.of()).orElseThrow().message())
-        .contains("later cells blank");
+    assertThat(Inspection.objectionToBuilt(built, Map.of())).isEmpty();
   }
 
   @Test

@@ -10,7 +10,8 @@ public sealed interface Compilation {
    *
    * @param offers none of its methods, if it is a block
    * @param source the text to carry: the given one, with what it takes from its imports
-   * @param faults why it should not be deployed. They do not make a running service's source false
+   * @param faults why it should not be deployed. They are no reason to turn a running service's
+   *     callers away
    */
   record Compiled(
       Program program,

@@ -1,11 +1,8 @@
 package tollgate.compiler;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -27,14 +24,14 @@ final class FlowGraph {
 
   private final Globals globals;
   private final Counted counted;
-  private final Set<Integer> callerSlots;
+  private final Callers callers;
   private int lastTemporary = Step.FIRST_TEMPORARY;
   private boolean isInRequirement;
 
   FlowGraph(Globals globals, Term routine) {
     this.globals = globals;
     counted = new Counted(routine);
-    callerSlots = callerSlotsOf(routine);
+    callers = new Callers(routine);
     end = pass();
     start = flow(routine, Step.RESULT, end);
     steps.forEach(Step::findUsesInLastTurn);
@@ -122,9 +119,8 @@ final class FlowGraph {
                         ? step(new Step.Count(slot, to), next)
                         : next;
                 case MOVE -> move(places, to, true, next);
-                case JOIN, REHOME ->
-                    rehome(places, it.operands().getLast(), move(places, to, true, next));
-                case DEPOSIT -> deposit(places, it.operands().getLast(), next);
+                case JOIN, REHOME -> rehome(places, it, move(places, to, true, next));
+                case DEPOSIT -> deposit(places, it, next);
                 case SPLIT -> move(places, to, false, next);
                 case BURN -> move(places, Step.PAID, true, change(next));
                 case MINT -> take(Origin.MINT, to, next);
@@ -136,42 +132,20 @@ final class FlowGraph {
         });
   }
 
-  private boolean isCaller(Term address) {
-    return Terms.is(address, Primitive.CALLER)
-        || (address instanceof Term.Local(int slot) && callerSlots.contains(slot));
-  }
-
-  private Step rehome(List<Term> places, Term home, Step next) {
+  private Step rehome(List<Term> places, Term.Apply of, Step next) {
     Step first = next;
     for (Term place : places) {
-      if (place instanceof Term.Local(int slot) && !isCaller(home)) {
+      if (place instanceof Term.Local(int slot) && !callers.isNamedBy(of)) {
         first = step(new Step.Rehome(slot), first);
       }
     }
     return first;
   }
 
-  private Step deposit(List<Term> places, Term payee, Step next) {
-    return isCaller(payee) && places.getFirst() instanceof Term.Local(int slot)
+  private Step deposit(List<Term> places, Term.Apply of, Step next) {
+    return callers.isNamedBy(of) && places.getFirst() instanceof Term.Local(int slot)
         ? step(new Step.GiveBack(slot, globals.payments.nameOf(places.getFirst())), next)
         : move(places, Step.PAID, true, change(next));
-  }
-
-  /** The locals that never hold anything but {@code caller()}. */
-  private static Set<Integer> callerSlotsOf(Term routine) {
-    Map<Integer, Boolean> slots = new HashMap<>();
-    for (Term term : Subterms.of(routine)) {
-      if (term instanceof Term.Let it) {
-        boolean isCaller = Terms.is(it.value(), Primitive.CALLER);
-        slotsOf(it.binder()).forEach(slot -> slots.merge(slot, isCaller, Boolean::logicalAnd));
-      } else if (term instanceof Term.Each it) {
-        slotsOf(it.binder()).forEach(slot -> slots.put(slot, false));
-      } else if (term instanceof Term.Assign(_, Term.Local(int slot), _)) {
-        slots.put(slot, false);
-      }
-    }
-    slots.values().removeIf(isCaller -> !isCaller);
-    return slots.keySet();
   }
 
   private Step schedule(Term.Schedule it, List<Integer> arguments, int to, Step next) {

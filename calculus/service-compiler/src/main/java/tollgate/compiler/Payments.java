@@ -78,6 +78,10 @@ final class Payments {
       return new Token(origin, place, count, amount, hasChanged, other);
     }
 
+    boolean hasHiddenSkip() {
+      return skip != null && skip.isHidden();
+    }
+
     boolean isCallers() {
       return origin == Origin.CALLER;
     }
@@ -162,7 +166,7 @@ final class Payments {
       case Step.Change _ -> Stream.of(token.changed());
       case Step.GiveBack it when it.from() != token.place() -> Stream.of(token.changed());
       case Step.GiveBack _ ->
-          skip != null && skip.isHidden() ? Stream.of(token.in(Step.AWAY)) : Stream.empty();
+          token.hasHiddenSkip() ? Stream.of(token.in(Step.AWAY)) : Stream.empty();
       case Step.Move it when it.from() == token.place() ->
           Stream.concat(
               it.to().stream().filter(to -> to != Step.PAID && to != Step.REFUNDED).map(token::in),
@@ -245,7 +249,11 @@ final class Payments {
     FlowGraph graph = graphOf(globals.methods.at(call.method()).routine().body());
     int slot = call.arguments().indexOf(token.place());
     int rest = slot < 0 ? token.place() : Step.AWAY;
-    Token given = token.in(slot < 0 ? Step.AWAY : slot).countIn(Step.AWAY).with(null);
+    Token given =
+        token
+            .in(slot < 0 ? Step.AWAY : slot)
+            .countIn(Step.AWAY)
+            .with(token.hasHiddenSkip() ? token.skip() : null);
     Visit entry = new Visit(graph.start, given);
     List<Token> left = outcomes.get(entry);
     if (left == null) {

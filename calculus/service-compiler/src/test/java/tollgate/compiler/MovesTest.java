@@ -173,6 +173,10 @@ class MovesTest {
           """
           false | if (count(pay) >= 100) { PRICE }; FEE
           false | if (count(pay) >= 100) { PRICE }; deposit(pay, caller())
+          false | if (count(pay) >= 100) { PRICE }; giveChange(pay)
+          false | if (count(pay) >= 100) { PRICE }; let back = home(pay) else caller(); deposit(pay, back)
+          true | if (count(pay) >= 100) { PRICE }; settle(pay)
+          true | if (count(pay) >= 100) { PRICE }; FEE; refund(pay)
           false | let buyer = caller(); if (count(pay) >= 100) { PRICE }; deposit(pay, buyer)
           false | if (count(pay) < 100) { emit(0) } else { PRICE }; FEE; deposit(pay, caller())
           false | if (count(pay) >= 100) { settle(pay.split(100) else abort "no") }; FEE
@@ -216,6 +220,17 @@ class MovesTest {
         "private method later(pay: Stack) { if (count(pay) > 99) { PRICE } }");
   }
 
+  @ExpectedToFail(
+      value = "journal/bugs/price-skipped-in-a-timer.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void norOneWhoseChangeGoesToTheCallerUnderAnotherName() {
+    assertSale(
+        false,
+        "sell(pay, caller())",
+        "private method sell(pay: Stack, buyer: Address) { if (count(pay) > 99) { PRICE }; deposit(pay, buyer) }");
+  }
+
   private static void assertSale(boolean isSound, String code) {
     assertSale(isSound, code, "");
   }
@@ -228,6 +243,7 @@ class MovesTest {
           cell sold: Nat
           table seen: Nat -> Nat
           private method settle(pay: Stack) { deposit(pay, owner) }
+          private method giveChange(rest: Stack) { deposit(rest, caller()) }
           private method note(n: Nat) { sold = n }
           private method charge(n: Nat, pay: Stack) { if (n > 99) { PRICE } }
           method buy(time: Int, pay: Stack) { sold += 1; %s }

@@ -5,12 +5,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import tollgate.client.ApiException;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
+import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Import;
+import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -63,7 +67,28 @@ record RunningContract(
       versions.add(behind(name));
     }
     name.upgrade().ifPresent(id -> versions.add(upgradeOf(name, id, session)));
+    upgradesBeside(name, session).forEach(id -> versions.add(find(id, 0, session)));
     return versions;
+  }
+
+  /** Those of a plain program's other names, which may share its state and its money. */
+  private static List<Hash> upgradesBeside(Published name, Session session) {
+    Terms terms = name.terms().orElse(null);
+    List<Header.Publication> all =
+        terms == null ? List.of() : terms.program().program().header().publications();
+    if (terms == null || all.size() < 2) {
+      return List.of();
+    }
+    List<Name> names = Call.of(terms.intent(), terms.program()).orThrow().names();
+    return IntStream.range(0, all.size())
+        .filter(i -> all.get(i).type().isUpgradable())
+        .mapToObj(i -> session.ifPublished(names.get(names.size() - all.size() + i), 0))
+        .flatMap(Optional::stream)
+        .filter(it -> it.deployment().equals(name.deployment()))
+        .flatMap(it -> it.upgrade().stream())
+        .filter(id -> !name.upgrade().equals(Optional.of(id)))
+        .distinct()
+        .toList();
   }
 
   /** What a call to a name can reach next, by any of that code. */

@@ -287,8 +287,9 @@ class DeceptionTest {
             }""",
             "savings",
             """
-            new save, kept in {
-              publish save | kept!(()) |
+            new save, store, kept in {
+              publish save | publish store | kept!(()) |
+              contract store(@money: Stack) = { for (@all <- kept) { kept!(join(all, money)) } } |
               upgradable<80> contract save(@money: Stack) keeps kept = {
                 for (@all <- kept) { kept!(join(all, money)) }
               }
@@ -304,10 +305,12 @@ class DeceptionTest {
     send("deploy pool.rho --allow-faults");
     send("deploy savings.rho");
     send("deploy savingsnext.rho --allow-faults");
-    write("import save\nsave!(draw(payer, 500))");
 
-    assertThat(desk.run("deploy it.rho").err())
-        .contains("\"add\"", "caller-can-fault", "Nothing was sent");
+    for (String name : List.of("save", "store")) {
+      write("import %s\n%1$s!(draw(payer, 500))".formatted(name));
+      assertThat(desk.run("deploy it.rho").err())
+          .contains("\"add\"", "caller-can-fault", "Nothing was sent");
+    }
   }
 
   @Test
