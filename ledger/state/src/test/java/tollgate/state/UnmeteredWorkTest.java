@@ -80,10 +80,11 @@ class UnmeteredWorkTest {
     Exchange exchange = exchangeUnder(rules);
     String name = "(" + times(250, "Nil", ",") + ", height())";
     String sends = times(30, "{" + times(100, "@n!()", "|") + "}", "|");
-    String source = "if (height() < 0) { let @n = %s in { %s } | for (<- @%1$s) { Nil } }";
+    String source =
+        "if (height() < 0) { let @n = %s in { %s } | for (<- @%1$s) { Nil } }"
+            .formatted(name, sends);
 
-    assertMetered(
-        exchange, List.of(exchange.deploy(1, bare(source.formatted(name, sends)), it -> it)));
+    assertMetered(exchange, List.of(exchange.deploy(1, bare(source), it -> it)));
   }
 
   private static void assertMetered(Exchange exchange, List<Entry> entries) {
