@@ -10,7 +10,7 @@
 **Cause.** While the brake was on, all the leader's clocks were set back to the start of its term, and the leader decides when the brake is on. It could hold the ledger's time back in the same way.
 
 **Fix.** The brake stops the deadlines and never sets them back, and a leader answers for each final cut as of the moment when it made it. The argument is in [`LeadersTime`](../../network/consensus/src/main/java/tollgate/consensus/LeadersTime.java). A leader that leaves blocks out is now skipped even under the brake.
-Voters also [count signatures](../sharing-by-cost.md) in what they let a leader order, so this liar no longer gets the brake on at all.
+Voters also [count signatures](../sharing-by-cost.md) in what they let a leader order, so this liar loses its term sooner still.
 
 How long the simulated liar keeps its term, by the time that one of its cuts takes. Before, it still led after 20 s in every case.
 
@@ -24,4 +24,4 @@ How long the simulated liar keeps its term, by the time that one of its cuts tak
 
 **A wrong first try** allowed every kind of skip under the brake. With two of four validators slow, 20 terms then passed where 5 had, and a quarter fewer payments were served, since each new leader opens with empty cuts.
 
-**Left.** Where cuts are slow for another reason than signatures, the cuts under way take the replacement past 5 s, and what was ordered must still run. Judging a cut when it comes, and not when it is final, would save up to six of them.
+**Left.** It [can still take over 5 s](slow-cuts-put-off-a-skip.md).

@@ -3,10 +3,12 @@ package tollgate.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader keeps its voters' brakes on with blocks of its own. Times here are simulated. */
 @Execution(ExecutionMode.SAME_THREAD) // Several such clusters do not fit in the heap.
@@ -35,6 +37,17 @@ final class BrakeTest {
     term.leader.takesOthers = false;
 
     assertThat(term.lastsMs(20)).isLessThan(3_500 + CUTS_UNDER_WAY * cutMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-cuts-put-off-a-skip.md",
+      withExceptions = AssertionError.class)
+  void andWithinFiveSeconds() {
+    Term term = new Term(1, 4, 400).onceBraked();
+    term.leader.takesOthers = false;
+
+    assertThat(term.lastsMs(5)).isLessThan(5_000);
   }
 
   @ParameterizedTest

@@ -18,7 +18,7 @@ class DearLanesTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 7})
   void paymentsWaitUnderTwoSeconds(int size) {
-    Rig rig = new Rig(1, Integer.getInteger("validators", size), Rig.SETTINGS);
+    Rig rig = new Rig(1, size, Rig.SETTINGS);
     int leader = rig.leader();
     rig.cluster.members().forEach(it -> it.setSpeed(Speed.INSTANT.verifying(37_000)));
     rig.member(leader).setSpeed(Speed.INSTANT);
