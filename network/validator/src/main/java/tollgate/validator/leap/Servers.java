@@ -78,7 +78,7 @@ final class Servers {
     }
     List<Integer> free = new ArrayList<>(usable());
     if (free.size() > 1) {
-      free.remove((Integer) lastSlow);
+      free.removeIf(peer -> peer == lastSlow);
     }
     free.removeIf(isBusy::test);
     boolean wantsNear = failures < NEAR_TURNS;
