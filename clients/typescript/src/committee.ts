@@ -61,7 +61,7 @@ export function decodeCheckpoint(from: Decoder): Checkpoint {
 
 type Ballot = readonly [kind: number, viewOrHeight: number, digest: Hash];
 
-function readChain(from: Decoder) {
+export function readChain(from: Decoder) {
   const [first, ...descendants] = from.list(decodeCheckpoint);
   demand(first !== undefined, "the proof has no checkpoint");
   // The last one's height chooses the committee, so it must not be an old one's over a new one.

@@ -1,6 +1,7 @@
 import { callProgram } from "./call-program.js";
 import type { Role } from "./clauses.js";
 import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError } from "./codec.js";
+import { rulesOf } from "./committee.js";
 import { type Data, decodeArguments } from "./data.js";
 import { decodeIntent, type Import, type Intent } from "./deployment.js";
 import { readHeader, SERVICE_VERSION } from "./header.js";
@@ -9,11 +10,13 @@ import { readOutline } from "./outline.js";
 import type { Owners } from "./owners.js";
 import { parseJson, type Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
+import { type Certified, checkpointOf } from "./proofs.js";
 import { Purse } from "./purse.js";
 import type { Receipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
 
 const IDS_MAX = 200;
+const NAMING_RULES = 8;
 
 /** The bytes from which all of a deployment's particulars follow. */
 export interface SignedBytes {
@@ -38,6 +41,7 @@ export interface Particulars {
   readonly newOwners?: Owners;
   /** The first paid the fuel. */
   readonly purses: readonly { readonly name?: string; readonly address: Hash }[];
+  /** `client.particulars` names a `call`'s only if the ledger compared them with the method's. */
   readonly arguments: readonly { readonly name?: string; readonly value: Data }[];
   /** With the methods that a service or an `atomic` block may call of each. */
   readonly imports: readonly (Import & { readonly methods?: readonly string[] })[];
@@ -119,16 +123,29 @@ function isOfMessage(receipt: Receipt): boolean {
   return isOfRun && !isQueued && !hasEarlier(receipt) && debits.length === 0;
 }
 
+/**
+ * Whether a standard call's names are known to be its method's. Arguments pass by place, and only
+ * rules 8 and later compare the names, as they accept it. A receipt with no proof hides its rules.
+ */
+function bearsOutNames(receipt: Receipt | Certified<Receipt>): boolean {
+  if (receipt.status !== "executed" && receipt.status !== "faulted") return false;
+  if (!("proof" in receipt)) return true;
+  const checkpoint = checkpointOf(receipt);
+  return checkpoint.height === receipt.height && rulesOf(checkpoint) >= NAMING_RULES;
+}
+
 /** Gathers the particulars of some receipts, from as many validators as that takes. */
 export class ParticularsSearch {
   readonly found = new Map<Hash, Particulars>();
   readonly #settled = new Set<Hash>();
   readonly #ids: readonly Hash[];
   readonly #minHeight: number;
+  readonly #named: ReadonlySet<Hash>;
 
   constructor(receipts: readonly Receipt[]) {
     const messages = new Set(receipts.filter(isOfMessage).map(({ id }) => id));
     this.#ids = [...new Set(receipts.map(({ id }) => id))].filter((id) => !messages.has(id));
+    this.#named = new Set(receipts.filter(bearsOutNames).map(({ id }) => id));
     this.#minHeight = receipts.reduce((top, { height }) => Math.max(top, height), 0);
   }
 
@@ -176,7 +193,11 @@ export class ParticularsSearch {
       const particulars =
         ifReadable(() => particularsOf(id, intent, bytes)) ??
         ifReadable(() => particularsOf(id, intent, { intent: bytes.intent }));
-      if (particulars) this.found.set(id, particulars);
+      const byPlace = particulars?.call &&
+        !this.#named.has(id) && {
+          arguments: particulars.arguments.map(({ value }) => ({ value })),
+        };
+      if (particulars) this.found.set(id, { ...particulars, ...byPlace });
     }
     if (!intent || bytes.code) this.#settled.add(id);
     return id;

@@ -1,5 +1,5 @@
 import { Decoder, demand, Encoder, type Hash, HASH_BYTES } from "./codec.js";
-import type { Checkpoint, Committee } from "./committee.js";
+import { type Checkpoint, type Committee, readChain } from "./committee.js";
 import type { Window } from "./deployment.js";
 import { decodeReceipt, isFinal, type Receipt, skimReceipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
@@ -27,6 +27,14 @@ export type ReceiptForm = "full" | "short";
 
 export function formOf({ proof }: Certified<Receipt>): ReceiptForm {
   return proof[0] === SHORT_VERSION ? "short" : "full";
+}
+
+/** That of a proof that has been verified. It may be later than its receipt. */
+export function checkpointOf({ proof }: Certified<Receipt>): Checkpoint {
+  const from = new Decoder(proof.subarray(1));
+  skimReceipt(from);
+  decodePath(from);
+  return readChain(from).first;
 }
 
 /**

@@ -81,6 +81,9 @@ test("a sponsored caller finds its call in its history, with its method and argu
   assert.deepEqual(found.arguments, [{ name: "amount", value: 0n }]);
   assert.deepEqual(found.purses[0], { name: "payer", address: Purse.of(bob).address });
 
+  const unaccepted = await net.client.particulars([{ ...outcome.receipt, status: "running" }]);
+  assert.deepEqual(unaccepted.get(id)?.arguments, [{ value: 0n }], "no name was compared");
+
   const birth = await net.client.receipt(service.name.pin);
   const other = (await net.client.particulars([birth])).get(birth.id);
   assert.ok(other && other.call === undefined);

@@ -14,6 +14,7 @@ import { currentKey, waysIn } from "./sign-in.js";
 
 const RETRY_MS = 1_000;
 const SLOW_MS = 3_000;
+const SPONSOR_MS = 15_000;
 const SAVED = "Sending… Your call is saved, and is waiting for the network. You may reload.";
 const DOUBLE_CLICK_MS = 1_000;
 const controls = document.getElementById("controls") as HTMLFieldSetElement;
@@ -95,13 +96,21 @@ async function resume(): Promise<string> {
   return `Your last call: ${fate ? describe(fate) : "see the tab that sent it"}`;
 }
 
+/** The call still lacks our signature, so it cannot run if this fails. */
+async function sponsor(call: Deployment): Promise<Deployment> {
+  const signal = AbortSignal.timeout(SPONSOR_MS);
+  const { ok, text } = await fetch("sponsor", { method: "POST", body: call.toText(), signal })
+    .then(async (answer) => ({ ok: answer.ok, text: await answer.text() }))
+    .catch(() => ({ ok: false, text: "Not sent: the board's server did not answer. Try again." }));
+  if (!ok) throw new Error(text);
+  return Deployment.parse(text);
+}
+
 function send(build: () => TypedCall<unknown>, onExecuted?: () => void): void {
   void whileSending(async () => {
     const fate = await outbox.send(async () => {
       const call = build();
-      const answer = await fetch("sponsor", { method: "POST", body: call.deployment.toText() });
-      if (!answer.ok) throw new Error(await answer.text());
-      return call.signed(Deployment.parse(await answer.text()));
+      return call.signed(await sponsor(call.deployment));
     });
     if (!fate) return `Not sent. ${await resume()}`;
     if (fate.kind === "final" && fate.receipt.status === "executed") onExecuted?.();

@@ -278,6 +278,18 @@ test("a board that could reach no one says so, and then shows the present", asyn
   await page.locator("#dollars", { hasText: /^55$/ }).waitFor();
 });
 
+test("a board whose sponsor hangs says that nothing was sent, and works again", async (t) => {
+  const page = await visitor(t);
+  await addressOf(page);
+  await page.route("**/sponsor", () => undefined);
+  await page.evaluate(() => {
+    const timeout = AbortSignal.timeout.bind(AbortSignal);
+    AbortSignal.timeout = (ms) => timeout(ms === 15_000 ? 100 : ms);
+  });
+  await submit(page, "bid", { load: "0", price: "1" }, /^Not sent: the board's server/);
+  assert.ok(await page.locator("#bid button").isEnabled());
+});
+
 test("a board whose refresh has failed tries again", async (t) => {
   const page = await shipperWith(t, 55);
   await page.route("**/v1/**/rows*", (route) => route.abort());

@@ -53,8 +53,8 @@ async function lookUpOnceReady(route: Route): Promise<void> {
 }
 
 /** Runs a visit, which fails on any script error, dialog, breach of the policy or other host. */
-function visit(name: string, steps: (page: Page) => Promise<void>): void {
-  test(name, { timeout: 600_000 }, async (t) => {
+function visit(name: string, steps: (page: Page) => Promise<void>, todo?: string): void {
+  test(name, { timeout: 600_000, todo }, async (t) => {
     const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
     const mishaps: string[] = [];
     t.after(() => page.close());
@@ -261,15 +261,20 @@ visit("a purse shows who signs for it now", async (page) => {
 
 visit("and that its guardians are recovering it", async (page) => {
   const [first, friend] = [Account.first(SigningKey.development(26)), SigningKey.development(25)];
-  const firm = first.withGuardians([friend], 1, 7_200_000);
+  const firm = first.withGuardians([friend], 1, 5_400_000);
   await net.reach((await net.submit(replaceOwners(net.network, first, firm))).height);
   const [guardians, payer] = [Account.guarded(firm.owners, [friend]), Purse.of(alice)];
   const proposal = replaceOwners(net.network, guardians, guardians.recoveredBy([friend]), {
     purses: { payer },
   });
   await net.reach((await net.submit(proposal.sponsoredBy(alice))).height);
+  await search(page, proposal.id);
+  const [signed, key] = [cardOf(page, "Signed"), formatPublicKey(friend.publicKey)];
+  await signed.getByRole("row", { name: "RECOVERY its owners have not signed" }).waitFor();
+  await signed.getByRole("row", { name: `Signed by its guardian ${key}` }).waitFor();
+  assert.match(await signed.innerText(), new RegExp(`proposes new owners[^]*${key}`));
   await search(page, formatAddress(first.address));
-  for (const text of ["A recovery is under way", "a notice of 2 h"])
+  for (const text of ["A recovery is under way", "a notice of 90 minutes"])
     await cardOf(page, "Owners").getByText(text).waitFor();
 });
 
@@ -291,12 +296,98 @@ visit("and what its limited keys may still do", async (page) => {
   await search(page, formatAddress(first.address));
   for (const text of [
     formatPublicKey(alice.publicKey),
-    "1,500 of 1,500 tokens",
+    "1,500 of 1,500 tokens left, for each 1 minute",
     formatAddress(publisher),
     MARKUP,
   ])
     await cardOf(page, "Owners").getByText(text).waitFor();
 });
+
+visit("a limited key's payment names that key, and its refusal the allowance", async (page) => {
+  const [first, bot] = [Account.first(SigningKey.development(131)), SigningKey.development(132)];
+  const allowances = [{ asset: TOKEN, amount: 1_000n }];
+  const limits = { untilMs: Date.now() + 3_600_000, periodMs: 3_600_000, allowances };
+  const firm = first.allowing(bot, { ...limits, payees: [publisher], methods: [] });
+  await net.submit(replaceOwners(net.network, first, firm));
+  const signers = [Account.limited(firm.owners, bot)] as const;
+  const to = formatAddress(publisher);
+  const { id } = await net.submit(
+    payment(net.network, { signers, to, amount: 1_200n, reference: "A" }),
+  );
+  await search(page, id);
+  const name = `Signed by its limited key ${formatPublicKey(bot.publicKey)}`;
+  await cardOf(page, "Signed").getByRole("row", { name }).waitFor();
+  const why = await cardOf(page, "Why it was refused").innerText();
+  assert.match(why, /allowance/);
+  assert.doesNotMatch(why, /nearly full/);
+});
+
+visit("an owner that has replaced its own key is marked", async (page) => {
+  const [first, ann, bob, next] = [133, 134, 135, 136].map((it) => SigningKey.development(it));
+  assert.ok(first && ann && bob && next);
+  const [firm, anns] = [Account.first(first), Account.first(ann)];
+  await net.submit(replaceOwners(net.network, firm, firm.withOwners([ann, bob])));
+  await net.submit(replaceOwners(net.network, anns, anns.withOwners([next])));
+  await search(page, formatAddress(firm.address));
+  const marked = cardOf(page, "Owners").getByRole("row", { name: "Replaced" });
+  await marked.getByText(formatPublicKey(ann.publicKey)).waitFor();
+  assert.equal(await marked.count(), 1);
+});
+
+visit("values are shown by their types, also while programs are not served", async (page) => {
+  const source = `param big: Wide, money: Asset, pair: (Address, Bytes<32>, List<Wide, 2>)
+    purse wallet
+    atomic { emit(wallet, 1) }`;
+  net.write("typed.rho", source);
+  const [to, zeros] = [formatAddress(publisher), "00".repeat(32)];
+  const printed = await net.run(
+    ...["deploy", "typed.rho", "--json", "--arg=big=10000000000000000000", "--arg=money=token"],
+    `--arg=pair=(${to}, "${zeros}".hexToBytes(), [-10000000000000000000])`,
+  );
+  const { id, height } = JSON.parse(printed) as { id: string; height: number };
+  await net.reach(height);
+  const json = { error: { code: "not-ready", message: "stalled" } };
+  await page.route("**/v1/programs/*", (route) => route.fulfill({ status: 503, json }));
+  await search(page, id);
+  for (const name of [
+    "Argument big 10000000000000000000",
+    "Argument money tokens",
+    `Argument pair (${to}, "${zeros}".hexToBytes(), [-10000000000000000000])`,
+  ])
+    await cardOf(page, "Signed").getByRole("row", { name, exact: true }).waitFor();
+});
+
+visit("a call's arguments have names only if the ledger compared them", async (page) => {
+  net.write("till.rho", 'service "till" ends never { method pay(sum: Stack) { refund(sum) } }');
+  const born = await net.run("deploy", "till.rho", "--key", "dev:137", "--json");
+  await net.reach((JSON.parse(born) as { height: number }).height);
+  for (const [sum, name] of [
+    ["5", "sum"],
+    ["4000000000000000", "#1"],
+  ]) {
+    const printed = await net
+      .run("call", "dev:137", "till", "pay", `--arg=sum=${sum}`, "--json")
+      .catch((thrown: unknown) => (thrown as { stdout: string }).stdout);
+    const { id, height } = JSON.parse(printed) as { id: string; height: number };
+    await net.reach(height);
+    await search(page, id);
+    await cardOf(page, "Signed")
+      .getByRole("row", { name: `Argument ${name} ${sum}` })
+      .waitFor();
+  }
+});
+
+visit(
+  "a service's page names its enumerations",
+  async (page) => {
+    const source =
+      'enum State { Open, Shut }\nservice "gate" ends never { cell state: State = State.Open }';
+    await net.deploy(await net.build("gate", net.write("gate.rho", source)), { signers: [alice] });
+    await search(page, `${publisher}/gate`);
+    assert.match(await cardOf(page, "Service").innerText(), /state\s+State/);
+  },
+  "journal/bugs/explorer-shows-the-ledgers-types.md",
+);
 
 visit("a refusal says why, to the last digit", async (page) => {
   const refused = await net.deploy(transfer, {
@@ -703,6 +794,7 @@ visit("a service's page shows its members, its cells, and who can replace it", a
   await terms.getByText("Next code").waitFor();
   await service.getByText("(plate: String<16>, hours: Nat, pay: Stack): ()").waitFor();
   await service.getByText("String<16> -> Int").waitFor();
+  await service.getByText("Its rows are not shown here").first().waitFor();
   await service
     .getByRole("row", { name: `Cell operator Address ${formatAddress(publisher)}` })
     .waitFor();
@@ -863,6 +955,14 @@ visit("a payment shows its signer, its arguments and its reference, as text", as
     .getByText(formatAddress(Purse.of(payer).address))
     .first()
     .waitFor();
+
+  const sponsor = SigningKey.development(138);
+  const purses = { payer: Purse.of(sponsor) };
+  await net.submit(payment(net.network, { ...order, purses, reference: "A" }).sponsoredBy(sponsor));
+  await search(page, formatAddress(purses.payer.address));
+  await cardOf(page, "History").getByText(`Payer's reference: "A"`).waitFor();
+  await search(page, "tg1abc");
+  await page.getByText("tg1abc is mistyped").waitFor();
 });
 
 visit("an event shows a party by its address, and any other 32 bytes as they are", async (page) => {

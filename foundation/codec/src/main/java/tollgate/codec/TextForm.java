@@ -66,7 +66,7 @@ public enum TextForm {
       return "%s is hexadecimal, which has no checksum and may not be %s. %s"
           .formatted(text, noun, ask);
     }
-    return resembles(text)
+    return resembles(text) || text.startsWith(prefix + "1")
         ? "%s is mistyped: its checksum does not hold. Copy it again, whole".formatted(text)
         : "\"%s\" is not %s, which starts with %s1".formatted(text, noun, prefix);
   }

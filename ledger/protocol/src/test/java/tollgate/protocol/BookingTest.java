@@ -25,7 +25,7 @@ class BookingTest {
     "700 300, 800 200, ? ?"
   })
   void aReferenceIsOnAPaymentOnlyIfNoOtherCouldHaveIt(String paid, String claimed, String places) {
-    String[] amounts = paid.split(" ");
+    String[] amounts = paid.split(" ", -1);
     List<Hash> payers =
         IntStream.range(0, amounts.length).mapToObj(i -> Hash.ofText("" + i)).toList();
     List<Item> payments =
@@ -40,7 +40,7 @@ class BookingTest {
                         payers.get(i)))
             .toList();
     List<Reference> references =
-        Arrays.stream(claimed.split(" "))
+        Arrays.stream(claimed.split(" ", -1))
             .map(
                 it ->
                     new Reference(PAYEE, Movements.TOKEN, Long.parseLong(it), it, Hash.ZERO, null))

@@ -18,11 +18,13 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Signature;
 import tollgate.protocol.Call;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
-import tollgate.protocol.Owner;
 import tollgate.protocol.Parties;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.Role;
 import tollgate.protocol.Verdict;
 
@@ -37,7 +39,8 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
   public static final int IDS_MAX = History.ITEMS_MAX;
 
   /** Those of {@link #FIELDS} that release 0.8.0 did not write. */
-  public static final Set<String> ADDED_FIELDS = Set.of("callers", "role", "newOwners");
+  public static final Set<String> ADDED_FIELDS =
+      Set.of("callers", "role", "newOwners", "approvers", "types");
 
   /** All that {@link #toJson} can have. A receipt has none of them. */
   public static final Set<String> FIELDS =
@@ -46,6 +49,8 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
           "callers",
           "role",
           "newOwners",
+          "approvers",
+          "types",
           "keys",
           "purses",
           "imports",
@@ -53,6 +58,8 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
           "arguments",
           "intent",
           "code");
+
+  private static final int NAMING_RULES = 8;
 
   /** The one method that was called, with just these arguments. */
   public record Method(Name service, Hash pin, String method) {}
@@ -113,7 +120,7 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
             it ->
                 Json.object(
                     "threshold", it.threshold(),
-                    "keys", it.keys().stream().map(Owner::key).toList(),
+                    "keys", it.keys().stream().map(each -> each.key().toText()).toList(),
                     "limited", it.limited().stream().map(CertifiedOwners::toJson).toList(),
                     "guardians", it.guardians().map(CertifiedOwners::toJson),
                     "isProposal", intent.role() == Role.GUARDIANS));
@@ -154,14 +161,44 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
     return intent.toBytes().length() + program.map(it -> it.bytes().length).orElse(0);
   }
 
+  /**
+   * Whether this receipt of it leaves its arguments' names as only the signer's word. They pass by
+   * place, and only rules 8 and later compare a call's names with its method's, as they accept it.
+   */
+  public boolean mayMisname(CertifiedReceipt proof) {
+    Receipt receipt = proof.receipt();
+    Checkpoint at = proof.certified().checkpoint();
+    boolean isAccepted =
+        receipt.status() == Receipt.Status.EXECUTED || receipt.status() == Receipt.Status.FAULTED;
+    return call().isPresent()
+        && !(isAccepted && at.height() == receipt.height() && at.rules() >= NAMING_RULES);
+  }
+
   /** All but {@code intent} and {@code code} is a readable copy. */
   public Map<String, @Nullable Object> toJson() {
+    return toJson(true);
+  }
+
+  /** The same beside its receipt, without names that may be false. */
+  public Map<String, @Nullable Object> toJson(CertifiedReceipt proof) {
+    return toJson(!mayMisname(proof));
+  }
+
+  private Map<String, @Nullable Object> toJson(boolean namesArguments) {
     Optional<Header> header = program.map(it -> it.program().header());
     return Json.object(
         "signers", signers(),
         "callers", callers(),
         "role", Json.word(intent.role()),
         "newOwners", newOwnersIn(intent),
+        "approvers",
+            numbered(
+                intent.signers(),
+                (_, i) -> intent.approversOf(i).stream().map(it -> it.key().toText()).toList()),
+        "types",
+            program
+                .map(it -> it.program().direct())
+                .map(it -> it.parameters().stream().map(Object::toString).toList()),
         "keys", intent.keys(),
         "purses",
             numbered(
@@ -178,7 +215,10 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
                 arguments(),
                 (it, i) ->
                     Json.object(
-                        "name", header.map(h -> h.parameters().get(i).name()),
+                        "name",
+                            header
+                                .filter(_ -> namesArguments)
+                                .map(h -> h.parameters().get(i).name()),
                         "value", DataJson.of(it))),
         "intent", Shapes.base64(intent.toBytes().array()),
         "code", program.map(it -> Shapes.base64(it.bytes())));

@@ -38,10 +38,12 @@ export function formatAddress(hex) {
   return `${PREFIX}1${all.map((word) => ALPHABET.charAt(word)).join("")}`;
 }
 
-/** @param {string} address in either form. A validator has checked it */
+/** @param {string} address in either form, or a public key. A validator has checked it */
 export function hexOf(address) {
   if (!address.startsWith(PREFIX)) return address;
-  const words = Array.from(address.slice(PREFIX.length + 1, -6), (c) => ALPHABET.indexOf(c));
+  const words = Array.from(address.slice(address.lastIndexOf("1") + 1, -6), (c) =>
+    ALPHABET.indexOf(c),
+  );
   const bits = words.reduce((all, word) => (all << 5n) | BigInt(word), 0n);
   return (bits >> 4n).toString(16).padStart(64, "0");
 }

@@ -21,9 +21,9 @@
  * @typedef {object} LimitedKey
  * @property {string} key
  * @property {number} untilMs
- * @property {boolean} hasExpired
+ * @property {boolean} [hasExpired]
  * @property {number} periodMs
- * @property {{asset: string, amount: string, left: string}[]} allowances
+ * @property {{asset: string, amount: string, left?: string}[]} allowances
  * @property {boolean} paysAnyone
  * @property {string[]} payees
  * @property {{service: string, name: string}[]} methods
@@ -56,7 +56,7 @@
  * @typedef {import("./terms.js").Terms} Terms
  * @typedef {Terms & {messages: {fields: string[], toll: string}[], address?: string, endsAtMs?: Tokens, stacks?: {method: string, parameter: string, asset: string}[]}} Published
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
- * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
+ * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, rules: number, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
  * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[], spares?: number, regions: string[]}} Status
  *
@@ -140,7 +140,7 @@ export const api = {
   terms: (id) => /** @type {Promise<Terms>} */ (get(pathOf("deployments", id, "terms"))),
   /** @param {string} id */
   intent: (id) =>
-    /** @type {Promise<import("./terms.js").Particulars>} */ (
+    /** @type {Promise<import("./signed.js").Particulars>} */ (
       get(pathOf("deployments", id, "intent"))
     ),
   /** @param {string} hash */
@@ -162,6 +162,8 @@ export const api = {
     /** @type {Promise<{deployment: string, value: {map: [string, unknown][]}}>} */ (
       get(pathOf("names", publisher, label, "query"), { cells: [] })
     ),
+  /** @param {number} height */
+  checkpoint: (height) => /** @type {Promise<Checkpoint>} */ (get(`checkpoints/${height}`)),
   /** @param {number | string} height */
   cut: (height, isSample = false) =>
     /** @type {Promise<Cuts>} */ (

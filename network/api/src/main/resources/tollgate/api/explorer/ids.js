@@ -59,3 +59,9 @@ export const assetId = (deployment, name) =>
 
 /** @param {import("./api.js").Name} name */
 export const topicOf = ({ publisher, label }) => sha256([...bytesOf(publisher), ...text(label)]);
+
+/** @param {string} key in hexadecimal. This is the address of its main purse */
+export function addressOf(key) {
+  const policy = sha256(["P".charCodeAt(0), 1, 1, 0, ...bytesOf(key), 0]);
+  return sha256(["A".charCodeAt(0), ...bytesOf(policy), ...text("")]);
+}

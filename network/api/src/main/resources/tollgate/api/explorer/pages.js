@@ -5,6 +5,7 @@ import { assetsCard, issueCard } from "./assets.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
 import { Ending, lastUpgrade } from "./ending.js";
 import { assetId } from "./ids.js";
+import { ownersCard } from "./owners.js";
 import { place } from "./place.js";
 import {
   badge,
@@ -17,7 +18,8 @@ import {
   sourceCard,
 } from "./receipts.js";
 import { serviceCard } from "./service.js";
-import { signedCard, termsCard } from "./terms.js";
+import { signedCard } from "./signed.js";
+import { termsCard } from "./terms.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -88,7 +90,7 @@ export async function deploymentPage(id) {
       ),
     receipt.refusal && refusalCard(receipt.refusal),
     terms && termsCard(terms),
-    signed && signedCard(id, signed, program),
+    signed && signedCard(id, signed, !signed.call || (await comparedNames(receipt))),
     columns(code, [chargeCard(receipt), ...effectCards(receipt)]),
     isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
@@ -97,6 +99,15 @@ export async function deploymentPage(id) {
     (isPart || receipt.moreFollowUps) && (await historyOf(["deployments", id])).card,
     ...(receipt.followUps ?? []).flatMap(followUp),
   ];
+}
+
+/**
+ * Only rules 8 and later compare a call's names with its method's, as they accept it.
+ * @param {import("./api.js").Receipt} receipt
+ */
+async function comparedNames({ status, height }) {
+  if (status !== "executed" && status !== "faulted") return false;
+  return ((await api.checkpoint(height).catch(() => undefined))?.rules ?? 0) >= 8;
 }
 
 /**
@@ -148,71 +159,6 @@ export async function assetPage(id) {
 /** @param {string} address */
 export async function pursePage(address) {
   return (await describePurse(address)).parts;
-}
-
-/**
- * Nothing while the address has its first key.
- * @param {string} address
- */
-async function ownersCard(address) {
-  const found = await ifCurrent(ifKnown(api.ownersOf(address)));
-  if (!found?.owners.length) return undefined;
-  const { guardians, recovery } = found;
-  const rows = found.owners.map(({ key, serial }) => [el("code", key), count(serial)]);
-  return card(
-    "Owners",
-    el("p.note", `Its keys have changed. Any ${found.threshold} of these sign for it now.`),
-    el("p.note", "If one of them has itself been replaced, its own owners sign in its place."),
-    table(["Key", "#Since change"], rows),
-    recovery &&
-      el(
-        "p.note",
-        `A recovery is under way. Unless the owners cancel it, any ${recovery.threshold} of these take over from ${new Date(recovery.fromMs).toISOString()}.`,
-      ),
-    recovery &&
-      table(
-        ["Proposed owner"],
-        recovery.owners.map(({ key }) => [el("code", key)]),
-      ),
-    guardians &&
-      el(
-        "p.note",
-        `Any ${guardians.threshold} of these can name new owners, with a notice of ${count(Math.floor(guardians.delayMs / 3_600_000))} h.`,
-      ),
-    guardians &&
-      table(
-        ["Guardian"],
-        guardians.keys.map((key) => [el("code", key)]),
-      ),
-    found.limited?.length
-      ? table(["Limited key", "Until", "Left in this period", "May"], found.limited.map(limitsOf))
-      : undefined,
-  );
-}
-
-/** @param {import("./api.js").LimitedKey} key */
-function limitsOf(key) {
-  const left = key.allowances.map(({ asset, amount, left }) =>
-    el(
-      "div",
-      `${count(BigInt(left))} of ${count(BigInt(amount))} `,
-      /^0+$/.test(asset) ? "tokens" : hashLink("asset", asset),
-    ),
-  );
-  const may = [
-    ...(key.paysAnyone ? [el("div", "pay anyone")] : []),
-    ...key.payees.map((it) => el("div", "pay ", el("code", formatAddress(it)))),
-    ...key.methods.map((it) =>
-      el("div", `call ${it.name} of `, hashLink("deployment", it.service)),
-    ),
-  ];
-  const until = key.hasExpired ? "expired" : new Date(key.untilMs).toISOString();
-  return [
-    el("code", key.key),
-    until,
-    el("div", ...(key.hasExpired ? [] : left)),
-    el("div", ...may),
-  ];
 }
 
 /** @param {string} address */

@@ -24,7 +24,6 @@ const ADVICE = {
     "The deployment that should publish the name did not come in time, or retired long ago.",
   "type-conflict":
     "The ledger has another type for that name. Prove the program again against the network.",
-  "no-room": "The ledger is nearly full. Sign a new one when programs have ended.",
 };
 
 /** @param {Receipt} receipt */
@@ -63,9 +62,10 @@ function fuel({ status, charge, bound }) {
  */
 function gist(receipt, purse) {
   const { refusal, faults, events, output, references = [] } = receipt;
-  const given = references.find(
-    ({ payer, payee }) => payer && [payer, payee].includes(purse ?? payer),
-  );
+  const given =
+    references.find(({ payer, payee }) => payer && [payer, payee].includes(purse ?? payer)) ??
+    // One who only signed sees what it was for.
+    (references.length === 1 && events.length === 1 && references.find(({ payer }) => payer));
   if (given) return el("span", "Payer's reference: ", el("bdi", JSON.stringify(given.text)));
   const event = events.find(({ topic }) => topic === purse);
   const said = refusal?.code ?? event?.value ?? faults[0]?.message ?? output[0] ?? events[0]?.value;
@@ -265,7 +265,11 @@ export function isProgram(hash) {
 function describeFault({ kind, code, message, program, line, column }) {
   const place =
     isProgram(program) &&
-    el("span.note", `${kind} at line ${line}, column ${column} of `, hashLink("program", program));
+    el(
+      "span.note",
+      line > 0 ? `${kind} at line ${line}, column ${column} of ` : `${kind} in `,
+      hashLink("program", program),
+    );
   return el("p", el("strong", code), ": ", el("bdi", message), el("br"), place);
 }
 

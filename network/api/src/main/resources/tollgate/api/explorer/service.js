@@ -53,6 +53,7 @@ export async function serviceCard(name, published) {
           "Table",
           name,
           el("code", `${key} -> ${value}`),
+          el("span.note", "Its rows are not shown here. Run ", el("code", "tollgate state")),
         ]),
       ],
     ),

@@ -1,6 +1,6 @@
 // What a running contract was deployed with, and who can change it. Every page shows it alike.
 import { formatAddress } from "./address.js";
-import { assetLink } from "./assets.js";
+import { assetLink, isToken } from "./assets.js";
 import { card, count, duration, el, facts, hashLink, link, table, utc } from "./dom.js";
 
 /**
@@ -8,8 +8,10 @@ import { card, count, duration, el, facts, hashLink, link, table, utc } from "./
  * @typedef {{int?: string, uri?: string, bytes?: string, tuple?: unknown[], set?: unknown[], map?: unknown[][]}} Tagged
  * @typedef {{admin: string, noticeMs: Tokens, posted?: {program: string, dueMs: Tokens}}} Upgradable
  * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string, upgradable?: Upgradable, upgradeProgram?: Program}} Terms
- * @typedef {{signers: string[], purses: {name?: string, address: string}[], arguments: {name?: string, value?: unknown}[], imports: {name: Name, pin: string}[], call?: {method: string}}} Particulars
  */
+
+/** In the place of a type, for plain Rholang. Any 32 bytes are then taken for an address. */
+const PLAIN = "";
 
 /** A `Date` cannot be later. */
 const DATE_MS_MAX = 8.64e15;
@@ -19,39 +21,60 @@ export const when = (timeMs) =>
   timeMs > DATE_MS_MAX ? `${count(timeMs)} ms` : utc(Number(timeMs));
 
 /**
- * A value as source would spell it.
+ * The types of a tuple's parts, or of a list's items and its bound.
+ * @param {string} type
+ */
+function partsOf(type) {
+  const parts = [""];
+  let depth = 0;
+  for (const letter of type.replace(/^(List<|\()(.*)[>)]$/, "$2")) {
+    depth += Number("(<".includes(letter)) - Number(")>".includes(letter));
+    if (letter === "," && depth === 0) parts.push("");
+    else parts.push(`${parts.pop() ?? ""}${letter}`.trimStart());
+  }
+  return parts;
+}
+
+/**
+ * @param {string} hex
+ * @param {string} type
+ */
+function writtenBytes(hex, type) {
+  if (type === "Wide") return String(BigInt.asIntN(256, BigInt(`0x${hex}`)));
+  if (type === "Asset") return isToken(hex) ? "token" : `asset ${hex}`;
+  const isAddress = ["Address", PLAIN].includes(type) && hex.length === 64;
+  return isAddress ? formatAddress(hex) : `"${hex}".hexToBytes()`;
+}
+
+/**
+ * A value as the command shows it.
  * @param {unknown} value
- * @param {boolean} hasAddresses whether any 32 bytes in it are taken for one
+ * @param {string} type
  * @returns {string}
  */
-function written(value, hasAddresses) {
+function written(value, type) {
+  const parts = /^(List<|\()/.test(type) ? partsOf(type) : [];
   /** @param {unknown[]} items */
-  const all = (items, between = ", ") => items.map((it) => written(it, hasAddresses)).join(between);
+  const all = (items, between = ", ") =>
+    items.map((it, i) => written(it, parts[type.startsWith("(") ? i : 0] ?? type)).join(between);
   if (value === null) return "Nil";
   if (typeof value !== "object") return JSON.stringify(value);
   if (Array.isArray(value)) return `[${all(value)}]`;
   const { int, uri, bytes, tuple, set, map } = /** @type {Tagged} */ (value);
-  if (bytes !== undefined)
-    return hasAddresses && bytes.length === 64 ? formatAddress(bytes) : `"${bytes}".hexToBytes()`;
+  if (bytes !== undefined) return writtenBytes(bytes, type);
   if (tuple) return `(${all(tuple)}${tuple.length === 1 ? "," : ""})`;
   if (set) return `Set(${all(set)})`;
   if (map) return `{${map.map((entry) => all(entry, ": ")).join(", ")}}`;
   return int ?? `\`${(uri ?? "").replace(/[`\\]/g, "\\$&")}\``;
 }
 
-/**
- * Whether nothing else in a value of this type can be 32 bytes.
- * @param {string} type
- */
-const hasOnlyAddresses = (type) => !/Wide|Asset|Bytes/.test(type);
-
 /** @param {unknown} value */
-export function shown(value, type = "") {
+export function shown(value, type = PLAIN) {
   const id = type === "Asset" && /** @type {Tagged} */ (value).bytes;
   if (id) return assetLink(id);
-  const text = written(value, hasOnlyAddresses(type));
+  const text = written(value, type);
   // No type says that a number is a time, so one from 2001 to 2286 is shown both ways.
-  return /^\d{13}$/.test(text) && ["", "Int"].includes(type)
+  return /^\d{13}$/.test(text) && [PLAIN, "Int"].includes(type)
     ? el("span", el("code", text), el("span.note", ` as a time, ${utc(Number(text))}`))
     : el("code", text);
 }
@@ -60,7 +83,7 @@ export function shown(value, type = "") {
  * In full, since it is there to be compared.
  * @param {string} address
  */
-const purseLink = (address) =>
+export const purseLink = (address) =>
   link(["purse", formatAddress(address)], el("code", formatAddress(address)));
 
 /**
@@ -127,36 +150,5 @@ export function termsCard(terms) {
       "Not verified: this page is one validator's word, and a source is its author's. To check both, run ",
       el("code", `tollgate terms ${deployment}`),
     ),
-  );
-}
-
-/**
- * Who signed a deployment, and what it called.
- * @param {string} id
- * @param {Particulars} particulars
- * @param {Program} [program]
- */
-export function signedCard(id, { signers, purses, imports, call, arguments: values }, program) {
-  return card(
-    "Signed",
-    table(
-      ["Kind", "Name", "Value"],
-      [
-        ...signers.map((signer, i) => ["Signer", i === 0 && "caller", purseLink(signer)]),
-        ...imports.map(({ name, pin }) => [
-          "Import",
-          link(["name", name.publisher, name.label], el("bdi", name.label)),
-          hashLink("deployment", pin),
-        ]),
-        ...(call ? [["Method", el("bdi", call.method), ""]] : []),
-        ...values.map(({ name, value = null }, i) => [
-          "Argument",
-          name,
-          shown(value, program?.parameters[i]?.type),
-        ]),
-        ...purses.map(({ name, address }) => ["Purse", name, purseLink(address)]),
-      ],
-    ),
-    el("p.note", "One validator's word. To check it, run ", el("code", `tollgate receipt ${id}`)),
   );
 }

@@ -86,7 +86,7 @@ record Description(Call call, Optional<Long> deposit, List<String> powers) {
     lines.add(row("program", intent.program()));
     lines.add(
         row("", intent.change().isPresent() ? "It only changes keys" : originOf(call.program())));
-    lines.addAll(inputsOf(call));
+    lines.addAll(inputsOf(call, true));
     for (var amount : call.demand()) {
       String purse = TextForm.ADDRESS.format(amount.purse());
       lines.add(row("takes", "up to " + count(amount.tokens()) + " from " + purse));
@@ -130,15 +130,21 @@ record Description(Call call, Optional<Long> deposit, List<String> powers) {
   }
 
   /** A row for each argument, purse and import. */
-  static List<String> inputsOf(Call call) {
+  static List<String> inputsOf(Call call, boolean namesArguments) {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>();
     Direct direct = call.program().program().direct();
-    arguments(
-            call,
-            (value, i) ->
-                direct == null ? Shown.of(value) : Shown.of(value, direct.parameters().get(i)))
-        .forEach(each -> lines.add(row("argument", each)));
+    BiFunction<Data, Integer, String> notation =
+        (value, i) ->
+            direct == null ? Shown.of(value) : Shown.of(value, direct.parameters().get(i));
+    if (namesArguments) {
+      arguments(call, notation).forEach(each -> lines.add(row("argument", each)));
+    } else {
+      List<Data> values = call.instance().arguments();
+      for (int i = 0; i < values.size(); i++) {
+        lines.add(row("argument", "#" + (i + 1) + " = " + notation.apply(values.get(i), i)));
+      }
+    }
     for (int i = 0; i < intent.purses().size(); i++) {
       Purse purse = intent.purses().get(i);
       String name = Shown.name(call.program().program().header().purses().get(i));

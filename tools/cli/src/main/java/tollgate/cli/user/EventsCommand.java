@@ -61,8 +61,8 @@ final class EventsCommand implements Action {
           Map<String, @Nullable Object> json = item.toJson();
           if (Signers.mayChangeKeys(receipt)) {
             Signers signers = Signers.of(List.of(receipt), session, console);
-            text += signers.rows(receipt);
-            signers.addTo(json, receipt);
+            text += signers.rows(item.receipt());
+            signers.addTo(json, item.receipt());
           }
           if (!console.stream(json, text) || --count == 0) {
             return OK;

@@ -47,11 +47,12 @@ final class HistoryCommand implements Action {
       List<Receipt> receipts = all.items().stream().map(it -> it.receipt().receipt()).toList();
       Predicate<Receipt> isDetailed = it -> showsIntents || Signers.mayChangeKeys(it);
       Signers signers = Signers.of(receipts.stream().filter(isDetailed).toList(), session, console);
-      receipts.forEach(
-          it ->
-              lines.add(
-                  about.summarize(it, address, session)
-                      + (isDetailed.test(it) ? signers.rows(it) : "")));
+      for (History.Item item : all.items()) {
+        Receipt receipt = item.receipt().receipt();
+        lines.add(
+            about.summarize(receipt, address, session)
+                + (isDetailed.test(receipt) ? signers.rows(item.receipt()) : ""));
+      }
       if (all.more()) {
         lines.add("For older ones, add: --cursor " + all.cursor());
       } else if (all.retainedFromHeight() > 1) {
@@ -60,8 +61,7 @@ final class HistoryCommand implements Action {
                 + all.retainedFromHeight()
                 + ".");
       }
-      console.result(
-          all.toJson(it -> signers.addTo(it.toJson(), it.receipt().receipt())), lines.toString());
+      console.result(all.toJson(it -> signers.addTo(it.toJson(), it.receipt())), lines.toString());
     }
     return OK;
   }

@@ -219,8 +219,7 @@ final class Sending {
       Session session,
       Console console) {
     String sites =
-        sites(proof.receipt(), session, console)
-            + signers.map(it -> it.rows(proof.receipt())).orElse("");
+        sites(proof.receipt(), session, console) + signers.map(it -> it.rows(proof)).orElse("");
     Optional<CertifiedRun> run = session.runOf(proof, console);
     text.add(
         run.map(
@@ -230,7 +229,7 @@ final class Sending {
                         + certified(proof))
             .orElseGet(() -> describe(proof) + sites));
     Map<String, @Nullable Object> json = run.map(Shapes::of).orElseGet(() -> Shapes.of(proof));
-    signers.ifPresent(it -> it.addTo(json, proof.receipt()));
+    signers.ifPresent(it -> it.addTo(json, proof));
     return json;
   }
 

@@ -13,6 +13,7 @@ import tollgate.cli.ReceiptText;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
+import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.EmptyBlock;
 import tollgate.protocol.Receipt;
 import tollgate.schema.JsonValue;
@@ -50,16 +51,19 @@ record Signers(Map<Hash, Particulars> byId) {
     return new Signers(Map.of(id, claimed));
   }
 
-  Map<String, @Nullable Object> addTo(Map<String, @Nullable Object> json, Receipt receipt) {
-    Optional.ofNullable(byId.get(receipt.id())).ifPresent(it -> json.putAll(it.toJson()));
+  Map<String, @Nullable Object> addTo(Map<String, @Nullable Object> json, CertifiedReceipt proof) {
+    Optional.ofNullable(byId.get(proof.receipt().id()))
+        .ifPresent(it -> json.putAll(it.toJson(proof)));
     return json;
   }
 
   /** Each row begins with a line break. */
-  String rows(Receipt receipt) {
+  String rows(CertifiedReceipt proof) {
+    Receipt receipt = proof.receipt();
     Particulars found = byId.get(receipt.id());
     if (found != null) {
-      return rowsOf(found).stream().collect(Collectors.joining("\n", "\n", ""));
+      return rowsOf(found, !found.mayMisname(proof)).stream()
+          .collect(Collectors.joining("\n", "\n", ""));
     }
     return "\n"
         + ReceiptText.row(
@@ -74,7 +78,7 @@ record Signers(Map<Hash, Particulars> byId) {
             : "");
   }
 
-  private static List<String> rowsOf(Particulars found) {
+  private static List<String> rowsOf(Particulars found, boolean namesArguments) {
     List<String> rows = new ArrayList<>(Roles.rows(found));
     if (found.intent().concernsOwners()) {
       rows.addAll(Roles.keyRows(found.intent(), _ -> "signed by"));
@@ -94,7 +98,9 @@ record Signers(Map<Hash, Particulars> byId) {
           .flatMap(it -> it.orElse(List.of()).stream())
           .forEach(it -> rows.add(ReceiptText.row("may call", Shown.name(it))));
     }
-    rows.addAll(Description.inputsOf(Call.of(found.intent(), found.program().get()).orThrow()));
+    rows.addAll(
+        Description.inputsOf(
+            Call.of(found.intent(), found.program().get()).orThrow(), namesArguments));
     return rows;
   }
 }

@@ -75,7 +75,7 @@ record TermsReport(
     contract.signers().forEach(it -> lines.add(row("signer", TextForm.ADDRESS.format(it))));
     if (contract.terms().isPresent()) {
       Call call = Call.of(contract.terms().get().intent(), contract.program()).orThrow();
-      Description.inputsOf(call).forEach(lines::add);
+      Description.inputsOf(call, true).forEach(lines::add);
       ServiceTerms.of(call.instance()).rows(Shown::name).forEach(lines::add);
       lines.add(row("verified", "these terms and the program hash to the deployment's id"));
     } else if (contract.replaced().isEmpty()) {

@@ -109,6 +109,20 @@ final class VerifyCommand implements Action {
             + all.stream().map(Claim::text).collect(Collectors.joining("\n")));
   }
 
+  /** Release 0.8.0 named arguments also where the receipt proves only their places. */
+  private static boolean onlyAddsNames(JsonValue saved, JsonValue proved) {
+    List<String> values = ofArguments(proved, "value");
+    return ofArguments(proved, "name").stream().allMatch(String::isEmpty)
+        && !ofArguments(saved, "name").stream().allMatch(String::isEmpty)
+        && values.equals(ofArguments(saved, "value"));
+  }
+
+  private static List<String> ofArguments(JsonValue json, String field) {
+    return json.find("arguments")
+        .map(all -> all.list(it -> it.find(field).map(Json::toText).orElse("")))
+        .orElse(List.of());
+  }
+
   /** Adds the names of the fields that its proof does not cover. */
   private Claim checked(JsonValue saved, Committee committee, Set<String> uncovered) {
     Claim claim = claimOf(saved, committee);
@@ -123,6 +137,10 @@ final class VerifyCommand implements Action {
     checked.addAll(ADDED_FIELDS);
     if (saved.find("status").isPresent()) {
       checked.addAll(Particulars.FIELDS);
+      if (onlyAddsNames(saved, proved)) {
+        checked.remove("arguments");
+        uncovered.add("arguments");
+      }
     }
     for (String name : checked) {
       requireSame(
@@ -230,8 +248,8 @@ final class VerifyCommand implements Action {
       Signers signers = Signers.in(saved, proof.receipt().id());
       return new Claim(
           claim.holds(),
-          signers.addTo(claim.json(), proof.receipt()),
-          claim.text() + (signers.byId().isEmpty() ? "" : signers.rows(proof.receipt())));
+          signers.addTo(claim.json(), proof),
+          claim.text() + (signers.byId().isEmpty() ? "" : signers.rows(proof)));
     }
     if (saved.find("rows").isPresent()) {
       RowProof proof = Decoder.whole(bytes, RowProof::decode);

@@ -187,6 +187,16 @@ class TrailTest {
 
         Receipt end = Session.receiptOf(misnamed, client.submit(misnamed).join().fate()).receipt();
         assertThat(end.refusal()).isInstanceOf(Refusal.TypeConflict.class);
+
+        assertThat(desk.run("receipt " + end.id()).out())
+            .contains("#1 = 1", "#2 = \"dry\"")
+            .doesNotContain(names.getFirst() + " = ");
+        String saved = desk.run("receipt " + end.id() + " --json").out();
+        assertThat(verify(saved).json().find("uncovered")).isEmpty();
+        String named = saved.replace("{\"value\":\"dry\"", "{\"name\":\"x\",\"value\":\"dry\"");
+        assertThat(verify(named).json().get("uncovered").list(JsonValue::text))
+            .containsExactly("arguments");
+        assertThat(verify(named.replace("\"dry\"", "\"wet\"")).errorCode()).isEqualTo("altered");
       }
     }
   }
