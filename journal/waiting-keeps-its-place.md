@@ -44,7 +44,7 @@ With first slices a fifth of the real ones, one seed of six ordered a service's 
 ## Cost
 
 - A service's callers wait behind its heavy calls and its due timers, and all plain calls and timers wait behind the oldest plain call. With no queue and no overdue timer, a call works out no lines.
-- In a full ledger the plain line moves by one way out a cut.
+- In a full ledger the plain line moves only as fast as a cut tries ways out. At first a cut took one, as under rules 8, and 800 cheap calls held all plain contracts for 800 cuts.
 - The rate under a flood, and on the main job, has **not been measured**.
 
 ## Left
@@ -56,7 +56,6 @@ With first slices a fifth of the real ones, one seed of six ordered a service's 
 | Payments and draws on an asset stand in no line. A queued freeze can be overtaken, and so can a payment to a service's address | A shared place in the issuer's line, as signers have in an account's |
 | A receipt does not say that a call lost its place, or which time it saw then | A note under the zero address, as `after H` is |
 | One flood of timers gives every overdue timer a later time | Keep that mark with each service |
-| The merge still tries a call in a full ledger, and a cut takes one | Accept such calls "on trial", and let `WayOut` be a list that the machine tries in order when the cut runs |
 | A way out is not refilled or paid for, and services reserve no room | Add its units to the program's deposit, refill it from what the contract frees, and let anyone top it up |
 | Six refusals share `no-room` | Let clients pass over unknown tags first |
 | An unfunded entry can be queued | Refuse one whose payer lacks its fuel. That alone does not help, since a program of no steps needs none |

@@ -6,7 +6,7 @@
 - Test: [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail
 - Meanwhile: import the name
 
-**Seen.** A call that counts down 3,000 turns and then sends on `@"result"` runs. Once a stranger waits there with a deadline, it is refused as `no-room`.
+**Seen.** A call that counts down 30,000 turns and then sends on `@"result"` runs. Once a stranger waits there with a deadline, it is refused as `no-room`.
 A program that sends there is refused as `type-conflict` once a stranger's contract has put a toll on the name.
 
 **Cause.** Whoever listens first sets an open name's terms. Both refusals prevent a loss: [to a deadline](deadline-beats-a-call-on-an-open-name.md), or [to a toll](open-names-toll-can-be-raised.md).

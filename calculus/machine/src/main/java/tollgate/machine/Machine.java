@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,14 +91,14 @@ public final class Machine {
    * Fires the timers that are due, and starts deployments in order until the cut is full. The rest
    * leave no trace.
    *
-   * @param wayOut a call that has just {@linkplain #tryOut passed its trial}, and starts first
+   * @param waysOut calls that have just {@linkplain #tryOut passed their trials}, and start first
    * @param priorTicks the work that went into choosing them
    * @param workers who may share the deployments that {@linkplain Isolation meet no other}
    */
   public OpenCut open(
       long height,
       long timeMs,
-      @Nullable WayOut wayOut,
+      List<WayOut> waysOut,
       List<Accepted> accepted,
       long priorTicks,
       Purses purses,
@@ -107,9 +108,7 @@ public final class Machine {
         new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     open.cut.meter().count(priorTicks);
     open.cut.placeholders().adoptPurses();
-    if (wayOut != null) {
-      wayOut.run(open.cut, open.scheduler, budget);
-    }
+    waysOut.forEach(it -> it.run(open.cut, open.scheduler, budget));
     open.start(accepted, true, workers);
     return open;
   }
@@ -210,14 +209,36 @@ public final class Machine {
     }
   }
 
-  /** Finds out what a call would keep as a cut's first. A cut may ask until it is opened. */
-  public WayOut.Trial tryOut(long height, long timeMs, WayOut wayOut, Purses purses) {
+  /**
+   * Finds out what calls would keep as a cut's first, one after the other. It stops after one that
+   * fails or goes on, and once they have taken so many ticks. A cut may ask until it is opened.
+   */
+  public List<WayOut.Trial> tryOut(
+      long height,
+      long timeMs,
+      List<Accepted> calls,
+      long freeUnits,
+      long ticksMax,
+      Purses purses) {
     long ticks = state.ticks();
     state.begin();
     try {
       CutContext cut = new CutContext(state, height, timeMs, 1, tariff, purses);
       cut.placeholders().adoptPurses();
-      return wayOut.run(cut, new Scheduler(cut, budget), budget);
+      Scheduler scheduler = new Scheduler(cut, budget);
+      List<WayOut.Trial> trials = new ArrayList<>();
+      long unitsLeft = freeUnits;
+      long ticksLeft = ticksMax;
+      for (Accepted call : calls) {
+        WayOut.Trial trial = new WayOut(call, unitsLeft).run(cut, scheduler, budget);
+        trials.add(trial);
+        unitsLeft -= trial.units();
+        ticksLeft -= trial.ticks();
+        if (trial.verdict() != WayOut.Verdict.FITS || trial.goesOn() || ticksLeft <= 0) {
+          break;
+        }
+      }
+      return trials;
     } finally {
       state.undo();
       if (isInCut) {

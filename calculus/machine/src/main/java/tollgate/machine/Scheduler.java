@@ -165,6 +165,10 @@ final class Scheduler {
       } else {
         fireFirstTimers();
       }
+      if (first != null) {
+        // Those that were launched early go before the calls that are yet to start.
+        servePrompt(0, agenda::firstInLine);
+      }
     }
     return true;
   }

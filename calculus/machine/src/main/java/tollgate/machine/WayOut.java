@@ -11,7 +11,7 @@ import tollgate.machine.value.Weight;
 /**
  * A call whose estimate does not fit a full ledger, but which may be the one that closes a contract
  * or claims from it. It is {@linkplain Machine#tryOut tried}, and judged by what it really keeps.
- * It then runs before all else in its cut, so that it does just the same.
+ * Such calls then run before all else in their cut, so that they do just the same.
  *
  * @param freeUnits what it may keep besides the {@linkplain Reserves#WAY_OUT_UNITS reserve} of a
  *     contract that it imports
@@ -33,7 +33,7 @@ public record WayOut(Accepted call, long freeUnits) {
    *
    * @param units how much of the free room it takes
    */
-  public record Trial(Verdict verdict, long units, long ticks) {}
+  public record Trial(Verdict verdict, long units, long ticks, boolean goesOn) {}
 
   Trial run(CutContext cut, Scheduler scheduler, Budget budget) {
     State state = cut.state();
@@ -51,7 +51,7 @@ public record WayOut(Accepted call, long freeUnits) {
     kept += state.newTasks().stream().mapToLong(Task::units).sum();
     if (run.hasTasks()) {
       if (cut.slice().ticks() < endTicks && !cut.slice().isCutShort()) {
-        return new Trial(Verdict.HELD_UP, 0, ticks);
+        return new Trial(Verdict.HELD_UP, 0, ticks, true);
       }
       deposits.giveUpOwn(run);
       cut.expectedCalls().note(run, call.imports());
@@ -62,7 +62,10 @@ public record WayOut(Accepted call, long freeUnits) {
     }
     boolean fits = kept <= freeUnits || takeFromAContract(kept - freeUnits, byAuthor, state);
     return new Trial(
-        fits ? Verdict.FITS : Verdict.KEEPS_TOO_MUCH, Math.clamp(kept, 0, freeUnits), ticks);
+        fits ? Verdict.FITS : Verdict.KEEPS_TOO_MUCH,
+        Math.clamp(kept, 0, freeUnits),
+        ticks,
+        run.hasTasks());
   }
 
   /** Only what a contract's own code adds counts, or any importer could use its way out up. */

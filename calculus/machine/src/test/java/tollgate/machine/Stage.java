@@ -153,7 +153,8 @@ final class Stage implements RecordSource {
     timeMs += 100;
     long before = THREADS.getCurrentThreadAllocatedBytes();
     Machine.OpenCut open =
-        machine.open(++height, timeMs, null, List.copyOf(pending), 0, _ -> 1L << 50, Workers.NONE);
+        machine.open(
+            ++height, timeMs, List.of(), List.copyOf(pending), 0, _ -> 1L << 50, Workers.NONE);
     pending.subList(0, open.started()).clear();
     Outcome outcome = open.close(List.of(), _ -> false);
     mostBytesByACut = Math.max(mostBytesByACut, THREADS.getCurrentThreadAllocatedBytes() - before);

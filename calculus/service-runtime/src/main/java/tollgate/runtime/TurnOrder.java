@@ -81,7 +81,7 @@ final class TurnOrder {
   /** The time of the first turn that may send to plain contracts, or never. */
   long plainSinceMs() {
     Due first = due.firstIn(List.of(Services.PLAIN_LINE));
-    return first == null ? Long.MAX_VALUE : first.placeMs();
+    return first == null ? Long.MAX_VALUE : timeOf(first);
   }
 
   /** Takes a service's next turn, after those before it. Returns false if it has to wait. */

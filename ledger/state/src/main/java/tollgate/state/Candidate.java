@@ -143,11 +143,16 @@ record Candidate(
   }
 
   /** For one whose imports the merge has found. */
-  Accepted accepted(Hash id, Imports known) {
+  List<Publication> publications(Imports known) {
     List<Publication> found = new ArrayList<>(imports.size());
     for (Wanted wanted : imports) {
       found.add(Objects.requireNonNull(known.published(wanted.key())));
     }
+    return found;
+  }
+
+  /** Likewise. */
+  Accepted accepted(Hash id, Imports known) {
     Hash company = call.intent().isJoint() ? call.parties().payer() : null;
     boolean isBound = false;
     for (Purse purse : call.intent().purses()) {
@@ -156,7 +161,7 @@ record Candidate(
     return new Accepted(
         id,
         call.instance(),
-        found,
+        publications(known),
         call.parties().signers(),
         company,
         isBound,

@@ -158,11 +158,11 @@ final class CutStanding implements LedgerView<Candidate> {
       return refuse(full);
     }
     if (candidate.call().isDirect()) {
-      boolean lacksVacancy =
-          vacancies == 0
-              && lineup != null
-              && lineup.linesOf(candidate).contains(Services.PLAIN_LINE);
-      return lacksVacancy ? delayFor(Reason.TIME, candidate) : ACCEPT;
+      boolean mustWait =
+          lineup != null
+              && (lineup.isBehindATrial(candidate)
+                  || (vacancies == 0 && lineup.linesOf(candidate).contains(Services.PLAIN_LINE)));
+      return mustWait ? delayFor(Reason.TIME, candidate) : ACCEPT;
     }
     Hash payer = candidate.call().payer();
     boolean isBehind = books.machine().isBehind(payer);
@@ -257,7 +257,7 @@ final class CutStanding implements LedgerView<Candidate> {
     reserved.onAccepted(candidate);
     room.onAccepted(candidate);
     if (lineup != null) {
-      lineup.onAccepted(candidate);
+      lineup.onAccepted(candidate, room.isWayOut(candidate));
     }
   }
 

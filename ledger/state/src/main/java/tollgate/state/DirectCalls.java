@@ -21,6 +21,7 @@ import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
 import tollgate.machine.Purses;
+import tollgate.machine.Ways;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
@@ -199,12 +200,13 @@ final class DirectCalls implements Elsewhere {
     if (callMs < timeMs) {
       backdate(candidate.id(), callMs);
     }
-  }
-
-  /** Has the machine keep a slow call's place for longer. */
-  void allowSlices(Hash deployment, int count) {
-    if (count > 1) {
-      slices.put(deployment, count);
+    if (!candidate.isIsolated()) {
+      int count =
+          Ways.slicesOf(
+              Objects.requireNonNull(candidate.need()), candidate.publications(pricing.imports()));
+      if (count > 1) {
+        slices.put(candidate.id(), count);
+      }
     }
   }
 
@@ -304,6 +306,11 @@ final class DirectCalls implements Elsewhere {
     } finally {
       cut.abandon();
     }
+  }
+
+  /** The room that the calls have left. */
+  long unitsLeft() {
+    return cut.unitsLeft();
   }
 
   long ticks() {

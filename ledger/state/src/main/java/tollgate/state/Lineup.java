@@ -34,6 +34,7 @@ final class Lineup {
   private final Map<Hash, Place> lastGoneByLine = new HashMap<>();
   private final Stops inMerge = new Stops();
   private long firstPlainMs = Long.MAX_VALUE;
+  private long firstTrialMs = Long.MAX_VALUE;
 
   Lineup(Books books, List<Candidate> ofQueue, long timeMs) {
     this.queue = books.queue();
@@ -95,13 +96,22 @@ final class Lineup {
     inMerge.add(candidate);
   }
 
-  void onAccepted(Candidate candidate) {
-    if (isPlaced(candidate) && linesOf(candidate).contains(Services.PLAIN_LINE)) {
+  /** Whether one of an earlier time, which may yet have to wait, has been accepted on trial. */
+  boolean isBehindATrial(Candidate candidate) {
+    return firstTrialMs < timeOf(candidate) && linesOf(candidate).contains(Services.PLAIN_LINE);
+  }
+
+  void onAccepted(Candidate candidate, boolean isOnTrial) {
+    if (isOnTrial) {
+      firstTrialMs = Math.min(firstTrialMs, timeOf(candidate));
+    } else if (isPlaced(candidate) && linesOf(candidate).contains(Services.PLAIN_LINE)) {
       firstPlainMs = Math.min(firstPlainMs, timeOf(candidate));
     }
   }
 
-  /** The oldest time of those that the merge has accepted so far for plain contracts, or never. */
+  /**
+   * The oldest time of those that the merge has accepted outright for plain contracts, or never.
+   */
   long firstPlainMs() {
     return firstPlainMs;
   }

@@ -1,7 +1,6 @@
 package tollgate.state;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
@@ -51,10 +50,10 @@ record Merged(
 
   /** After the direct calls. */
   Machine.OpenCut open(
-      @Nullable WayOut wayOut, List<Accepted> plain, long priorTicks, Workers workers) {
+      List<WayOut> waysOut, List<Accepted> plain, long priorTicks, Workers workers) {
     long ticks = priorTicks + direct.ticks() + room.ticks();
     return books
         .machine()
-        .open(cut.height(), cut.timeMs(), wayOut, plain, ticks, direct.purses(), workers);
+        .open(cut.height(), cut.timeMs(), waysOut, plain, ticks, direct.purses(), workers);
   }
 }

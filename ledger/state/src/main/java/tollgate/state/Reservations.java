@@ -1,6 +1,10 @@
 package tollgate.state;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -31,6 +35,7 @@ final class Reservations {
   private final Function<Candidate, Hash> idOf;
   private final long height;
   private final long timeMs;
+  private final Set<Hash> onTrial = new HashSet<>();
   private long ticks;
 
   /** Negative until it is needed. */
@@ -71,14 +76,18 @@ final class Reservations {
     long freeUnits = Math.floorDiv(pricing.freeBytes(), Tariff.UNIT_BYTES);
     long setAsideUnits = pricing.setAsideUnits();
     if (units == 0 || (units <= freeUnits && isWithinItsLimit(candidate, setAsideUnits))) {
-      return Ruling.Plain.ACCEPT;
+      boolean mustWait = lineup != null && lineup.isBehindATrial(candidate);
+      return mustWait ? waitFor.apply(Reason.TURN) : Ruling.Plain.ACCEPT;
     }
     long lackingUnits = units - freeUnits - setAsideUnits;
     if (Need.mayBeAWayOut(candidate.call().instance(), Pricing.mayStay(candidate))) {
+      if (lackingUnits <= 0) {
+        return waitFor.apply(Reason.TIME);
+      }
       Ruling ruling =
-          lackingUnits <= 0
-              ? Ruling.Plain.DELAY
-              : tryOut(candidate, lineup, Math.max(0, freeUnits));
+          lineup == null
+              ? tryOut(candidate, Math.max(0, freeUnits))
+              : acceptOnTrial(candidate, lineup);
       return ruling == Ruling.Plain.DELAY ? waitFor.apply(Reason.TIME) : ruling;
     }
     if (lackingUnits > runningUnits() || !isWithinItsLimit(candidate, 0)) {
@@ -99,19 +108,23 @@ final class Reservations {
     if (wayOut != null && isWayOut(candidate)) {
       hasWayOut = true;
       pricing.setAside(wayOut.freeUnits());
-    } else if (books.has(Reserves.ARE_KEPT) && !candidate.call().isDirect()) {
+    } else if (books.has(Reserves.ARE_KEPT)
+        && !candidate.call().isDirect()
+        && !isWayOut(candidate)) {
       pricing.setAside(roomOf(candidate));
     }
   }
 
   /** Whether an accepted candidate is to run first, and not in its place. */
   boolean isWayOut(Candidate candidate) {
-    return tried != null && tried.id().equals(candidate.id());
+    return (tried != null && tried.id().equals(candidate.id()))
+        || (!onTrial.isEmpty() && onTrial.contains(candidate.id()));
   }
 
   /**
-   * The cut's way out, if it has one among these rulings. That is tried again, since it may read
-   * views that the cut's direct calls have changed, and its ruling becomes a refusal if it fails.
+   * Under rules 8: the cut's way out, if it has one among these rulings. That is tried again, since
+   * it may read views that the cut's direct calls have changed, and its ruling becomes a refusal if
+   * it fails.
    */
   @Nullable WayOut confirm(List<Candidate> order, List<Ruling> rulings) {
     for (int position = 0; hasWayOut && wayOut != null && position < rulings.size(); position++) {
@@ -125,19 +138,52 @@ final class Reservations {
     return null;
   }
 
-  /** Only one can run first, so the others wait for a later cut. */
-  private Ruling tryOut(Candidate candidate, @Nullable Lineup lineup, long freeUnits) {
-    if (hasWayOut
-        || ticks >= TRIAL_TICKS_MAX
-        || (lineup != null
-            && Math.min(lineup.firstPlainMs(), books.machine().promptSinceMs())
-                < lineup.timeOf(candidate))) {
+  /**
+   * It will run before the cut's other plain deployments, so none of an earlier time may be left.
+   */
+  private Ruling acceptOnTrial(Candidate candidate, Lineup lineup) {
+    if (Math.min(lineup.firstPlainMs(), books.machine().promptSinceMs())
+        < lineup.timeOf(candidate)) {
+      return Ruling.Plain.DELAY;
+    }
+    onTrial.add(candidate.id());
+    return Ruling.Plain.ACCEPT;
+  }
+
+  /**
+   * Tries the calls that the merge accepted on trial, in their order, once the direct calls have
+   * run. Returns those that are to run. Any that it has not refused either must wait.
+   */
+  List<WayOut> tryAll(List<Candidate> candidates, BiConsumer<Candidate, Ruling> refuse) {
+    List<Candidate> pending = new ArrayList<>(candidates);
+    List<Accepted> calls = new ArrayList<>();
+    pending.forEach(it -> calls.add(it.accepted(it.id(), pricing.imports())));
+    List<WayOut> passed = new ArrayList<>();
+    while (passed.size() < calls.size() && ticks < TRIAL_TICKS_MAX) {
+      passed.clear();
+      List<WayOut.Trial> trials = trialsOf(calls, direct.unitsLeft());
+      for (WayOut.Trial trial : trials) {
+        if (trial.verdict() == WayOut.Verdict.FITS) {
+          passed.add(new WayOut(calls.get(passed.size()), trial.units()));
+        }
+      }
+      if (passed.size() == trials.size() || mayWait(pending.get(passed.size()), trials.getLast())) {
+        break;
+      }
+      Candidate failed = pending.remove(passed.size());
+      calls.remove(passed.size());
+      refuse.accept(failed, refusalOf(failed));
+    }
+    return passed;
+  }
+
+  /** For a dry run, and the merge of rules 8. Only one can run first, so the others wait. */
+  private Ruling tryOut(Candidate candidate, long freeUnits) {
+    if (hasWayOut || ticks >= TRIAL_TICKS_MAX) {
       return Ruling.Plain.DELAY;
     }
     Accepted call = candidate.accepted(idOf.apply(candidate), pricing.imports());
-    if (lineup != null) {
-      direct.backdate(call.id(), lineup.timeOf(candidate));
-    } else if (!books.has(Clock.KEEPS_ORDER)
+    if (!books.has(Clock.KEEPS_ORDER)
         && new Deadlines(books, pricing.imports()).haveComeFor(candidate, timeMs)) {
       direct.backdate(call.id(), candidate.waited().sinceMs());
     }
@@ -147,16 +193,23 @@ final class Reservations {
       wayOut = new WayOut(call, trial.units());
       return Ruling.Plain.ACCEPT;
     }
-    boolean mayWait = timeMs - candidate.waited().sinceMs() < HELD_UP_MS_MAX;
-    return trial.verdict() == WayOut.Verdict.HELD_UP && mayWait
-        ? Ruling.Plain.DELAY
-        : refusalOf(candidate);
+    return mayWait(candidate, trial) ? Ruling.Plain.DELAY : refusalOf(candidate);
+  }
+
+  private boolean mayWait(Candidate candidate, WayOut.Trial failed) {
+    return failed.verdict() == WayOut.Verdict.HELD_UP
+        && timeMs - candidate.waited().sinceMs() < HELD_UP_MS_MAX;
   }
 
   private WayOut.Trial trialOf(WayOut call) {
-    WayOut.Trial trial = books.machine().tryOut(height, timeMs, call, direct.purses());
-    ticks += TRIAL_TICKS + trial.ticks();
-    return trial;
+    return trialsOf(List.of(call.call()), call.freeUnits()).getFirst();
+  }
+
+  private List<WayOut.Trial> trialsOf(List<Accepted> calls, long freeUnits) {
+    List<WayOut.Trial> trials =
+        books.machine().tryOut(height, timeMs, calls, freeUnits, TRIAL_TICKS_MAX, direct.purses());
+    ticks += TRIAL_TICKS + trials.stream().mapToLong(WayOut.Trial::ticks).sum();
+    return trials;
   }
 
   /** What running deployments may soon give back. */

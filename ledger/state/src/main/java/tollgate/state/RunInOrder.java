@@ -5,19 +5,19 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
-import tollgate.machine.Need;
 import tollgate.machine.Outcome;
 import tollgate.machine.WayOut;
-import tollgate.machine.Ways;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Call;
 import tollgate.protocol.Refusal;
@@ -83,9 +83,9 @@ final class RunInOrder {
     direct.begin(order.size(), priorTicks, merged.elapsedMs(), lineup);
     walk(walk(accepted, true), false).stream().forEach(this::leave);
     direct.store(workers);
-    WayOut wayOut = merged.room().confirm(order, rulings);
+    List<WayOut> waysOut = waysOut();
     List<Accepted> plain = plainInOrder();
-    Machine.OpenCut open = merged.open(wayOut, plain, priorTicks, workers);
+    Machine.OpenCut open = merged.open(waysOut, plain, priorTicks, workers);
     leaveUnstarted(plain, open);
     enact();
     return open.close(verdicts.idsToKeep(), verdicts::wasOpen);
@@ -118,7 +118,7 @@ final class RunInOrder {
         if (isShared && candidate.origin() == null && candidate.ready() != null) {
           waitingPayers.add(candidate.call().payer());
         }
-      } else {
+      } else if (!merged.room().isWayOut(candidate)) {
         lineup.onGone(candidate);
       }
     }
@@ -154,6 +154,32 @@ final class RunInOrder {
     return true;
   }
 
+  /** Refuses the calls on trial that keep too much, and leaves those that it has no time to try. */
+  private List<WayOut> waysOut() {
+    Map<Hash, Integer> positions = new LinkedHashMap<>();
+    for (int position = 0; position < order.size(); position++) {
+      if (rulings.get(position) == Ruling.Plain.ACCEPT
+          && merged.room().isWayOut(order.get(position))) {
+        positions.put(order.get(position).id(), position);
+      }
+    }
+    ToIntFunction<Hash> settle =
+        id -> {
+          int position = Objects.requireNonNull(positions.remove(id));
+          lineup.onGone(order.get(position));
+          return position;
+        };
+    List<WayOut> passed =
+        merged
+            .room()
+            .tryAll(
+                positions.values().stream().map(order::get).toList(),
+                (failed, refusal) -> rulings.set(settle.applyAsInt(failed.id()), refusal));
+    passed.forEach(it -> settle.applyAsInt(it.call().id()));
+    positions.values().forEach(this::leave);
+    return passed;
+  }
+
   /** Services' messages must all start, and so must the calls that were final before the last. */
   private List<Accepted> plainInOrder() {
     List<Accepted> sure = new ArrayList<>();
@@ -167,12 +193,8 @@ final class RunInOrder {
       Candidate candidate = order.get(position);
       if (rulings.get(position) == Ruling.Plain.ACCEPT && !merged.runsEarly(candidate)) {
         boolean isSure = !candidate.isIsolated() && lineup.timeOf(candidate) < lastLetterMs;
-        Accepted accepted = candidate.accepted(candidate.id(), merged.pricing().imports());
-        (isSure ? sure : others).add(accepted);
-        if (!candidate.isIsolated()) {
-          Need need = Objects.requireNonNull(candidate.need());
-          direct.allowSlices(candidate.id(), Ways.slicesOf(need, accepted.imports()));
-        }
+        (isSure ? sure : others)
+            .add(candidate.accepted(candidate.id(), merged.pricing().imports()));
       }
     }
     sure.sort(Comparator.comparingLong(direct::timeOf));

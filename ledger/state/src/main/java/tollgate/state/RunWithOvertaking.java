@@ -59,7 +59,8 @@ final class RunWithOvertaking {
       }
     }
     positions[plain.size()] = end;
-    Machine.OpenCut open = merged.open(wayOut, plain, priorTicks, workers);
+    Machine.OpenCut open =
+        merged.open(wayOut == null ? List.of() : List.of(wayOut), plain, priorTicks, workers);
     int judged = positions[open.started()];
     for (int position = 0; position < order.size(); position++) {
       boolean hasRun =

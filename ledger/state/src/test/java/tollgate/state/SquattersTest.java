@@ -15,8 +15,10 @@ import tollgate.state.CheckedCut.Entry;
 class SquattersTest {
   private static final String REFUSED = "journal/bugs/squatter-has-calls-refused.md";
   private static final String DEAR = "contract @\"result\"(@x) = { emit(x) | emit(x) }";
+  private static final String TIMED =
+      "for (_ <- @\"result\") { Nil } until now() + 500000 else { Nil }";
   private static final String LOOP =
-      "new go in { contract go(@i: Nat) = { if (i > 0) { go!(i - 1) } else { %s } } | go!(3000) }";
+      "new go in { contract go(@i: Nat) = { if (i > 0) { go!(i - 1) } else { %s } } | go!(30000) }";
   private static final String LONG_CALL = LOOP.formatted("@\"result\"!(1)");
 
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
@@ -29,10 +31,17 @@ class SquattersTest {
   }
 
   @Test
+  void oneOfUpToSixteenSlicesRunsBesideAnyListener() {
+    exchange.cut(exchange.deploy(7, TIMED));
+
+    assertThat(fateOf(exchange.sendTo(1, LONG_CALL.replace("30000", "3000"))))
+        .isEqualTo("EXECUTED");
+  }
+
+  @Test
   @ExpectedToFail(value = REFUSED, withExceptions = AssertionError.class)
   void andBesideOneThatHas() {
-    exchange.cut(
-        exchange.deploy(7, "for (_ <- @\"result\") { Nil } until now() + 500000 else { Nil }"));
+    exchange.cut(exchange.deploy(7, TIMED));
 
     assertThat(fateOf(exchange.sendTo(1, LONG_CALL))).isEqualTo("EXECUTED");
   }

@@ -211,10 +211,13 @@ class WaitingTest {
     }
     exchange.nowMs = 1_000_000 + 29_500;
 
-    exchange.cutOf(List.of(many(40, _ -> confirm(3, other, "other"))));
+    exchange.cutOf(List.of(many(800, _ -> confirm(3, other, "other"))));
     exchange.cut(confirm(1, real, "real"));
+    exchange.nowMs += 1_000;
+    long height = exchange.ledger.checkpoint().height();
     exchange.settle();
 
+    assertThat(exchange.ledger.checkpoint().height() - height).as("cuts").isLessThan(40);
     assertThat(exchange.money(2)).isEqualTo(MONEY + 100);
   }
 
