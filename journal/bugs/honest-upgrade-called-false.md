@@ -12,3 +12,6 @@
 **Fix.** The stand-in has the upgrade's own text, and each import's methods have the costs that the bytes assume. The merge holds the pinned service to those, so they need no trust.
 
 The tester proposed that `upgrade` take costs from the ledger, and check before it posts. That would have left what 0.8.0 has posted refused for good.
+
+A second model tester then showed the same with a `from` file that names columns, widens a result, or calls a view a method. So `upgrade` now also runs the callers' own check before it posts: `DeceptionTest.noUpgradeIsPostedThatItsCallersWouldCallFalse`.
+Such code that 0.8.0 has posted still needs `--allow-faults`, until its admin posts again.

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ import tollgate.kernel.service.Signature;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Options;
+import tollgate.prover.SourceCheck;
 
 @Command(
     name = "upgrade",
@@ -95,6 +97,7 @@ final class UpgradeCommand implements Action {
             SourceFile.read(file)
                 .proveUpgrade(options, found.terms().orElseThrow(), last)
                 .program();
+        requireTrueSource(next, found, target.session());
         imports.describe().forEach(console::progress);
         warnOfColumns(last, next.program(), console);
         console.progress(ReceiptText.row("posts", "program " + next.hash()));
@@ -106,6 +109,18 @@ final class UpgradeCommand implements Action {
         draft.argument(parameter.name(), new Data.Blob(code));
       }
       return signing.finish(draft.build(), party, console);
+    }
+  }
+
+  /** The very check that will decide whether the service's users can call it. */
+  private static void requireTrueSource(VerifiedProgram next, Published service, Session session) {
+    RunningContract posted =
+        new RunningContract(next.hash(), next, List.of(), Optional.empty(), service.terms());
+    if (Review.of(posted, session).source().equals(Optional.of(SourceCheck.DIFFERS))) {
+      throw Failure.of(
+          "false-source",
+          "callers could not check this source against the services that it imports, so nothing"
+              + " was sent. Give each `from` the source that runs, or leave it out");
     }
   }
 

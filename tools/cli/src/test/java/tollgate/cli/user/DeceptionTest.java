@@ -314,6 +314,19 @@ class DeceptionTest {
   }
 
   @Test
+  void noUpgradeIsPostedThatItsCallersWouldCallFalse() throws IOException {
+    String rates = "service \"rates\" ends never { view d(): %s { return (1, 2) } }";
+    String vault = "import service rates from \"rates.rho\"\n" + UPGRADABLE;
+    deploy(rates.formatted("(Nat, Nat)"));
+    Files.writeString(folder.resolve("rates.rho"), rates.formatted("(Nat, Nat)"));
+    deploy(vault.formatted("vault", "method go() { emit(rates.d()) }"));
+    Files.writeString(folder.resolve("rates.rho"), rates.formatted("(bid: Nat, ask: Nat)"));
+    write(vault.formatted("vault", "method go() { emit(rates.d().ask) }"));
+
+    assertThat(desk.run("upgrade dev:0 vault it.rho --json").out()).contains("false-source");
+  }
+
+  @Test
   void aDryRunDoesNotVouchForMessagesThatItHasNotRun() throws IOException {
     deploy("new bell in { publish bell | contract bell(@n: Nat) = { emit(n) } }");
     deploy(
