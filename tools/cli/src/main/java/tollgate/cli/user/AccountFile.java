@@ -57,14 +57,20 @@ final class AccountFile {
 
   /** Checked before any key is asked to sign. */
   static void requireFree(Path file) {
-    if (Files.exists(file) || !Files.isDirectory(file.toAbsolutePath().getParent())) {
+    if (Files.exists(file) || !Files.isDirectory(file.resolveSibling("."))) {
       throw Failure.usage("--save needs a file that does not exist yet, in a folder that does");
     }
   }
 
   /** With no link among its folders, since the system takes {@code ..} from where a link leads. */
-  private static Path inRealFolder(Path file) throws IOException {
-    return file.toAbsolutePath().getParent().toRealPath().resolve(file.getFileName());
+  private static Path realFolderOf(Path file) throws IOException {
+    return file.resolveSibling(".").toRealPath();
+  }
+
+  private static String placeOf(Path keyFile, Path file) throws IOException {
+    return realFolderOf(file)
+        .relativize(realFolderOf(keyFile).resolve(keyFile.getFileName()))
+        .toString();
   }
 
   private static Unwritten of(Path file, Owners owners, List<String> references, boolean isLimited)
@@ -74,12 +80,7 @@ final class AccountFile {
     for (String reference : references) {
       places.put(
           References.publicKey(reference),
-          References.isDeveloper(reference)
-              ? reference
-              : inRealFolder(file)
-                  .getParent()
-                  .relativize(inRealFolder(Path.of(reference)))
-                  .toString());
+          References.isDeveloper(reference) ? reference : placeOf(Path.of(reference), file));
     }
     Object json =
         Json.object(
