@@ -32,3 +32,9 @@ It does not cover a cut that a signer had yet to sync when its power went, and t
 - Each batch of owed receipts is synced, as it would have been later.
 - A fetch syncs history once.
 - A validator that keeps up does nothing more.
+
+These are counted from the code. The time to return has not been measured beside 0.8.0.
+
+## What was tried on it
+
+`PowerCutsTest` cut the power at each of a leap's 18 writes and a handover's 23, at every second write of a recovery and at every third of a fetch: on that validator, another, a quorum and all, and again as they came back. None of the 318 runs failed. On 0.8.0, one of 15 runs of the leap lost a receipt, and all 8 of the recovery failed.
