@@ -32,6 +32,8 @@ public record CutLimits(Size size, Runs runs, Waiting waiting) {
       long lightTicks) {}
 
   /**
+   * Runs that outlast a cut.
+   *
    * @param slow open runs are the one thing that stays in memory. At so many, deployments and
    *     timers wait
    * @param promptPerPayer a payer with so many runs that still wait for a whole slice gets no more
@@ -40,6 +42,8 @@ public record CutLimits(Size size, Runs runs, Waiting waiting) {
   public record Runs(int slow, int promptPerPayer) {}
 
   /**
+   * Deployments that have yet to run.
+   *
    * @param delayed how many may wait for funds, and as many for anything else
    * @param longQueueBytes a queue of more is long
    * @param importBytes the programs that one cut may load for the imports of the delayed

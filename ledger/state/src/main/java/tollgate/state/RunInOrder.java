@@ -175,7 +175,9 @@ final class RunInOrder {
             .tryAll(
                 positions.values().stream().map(order::get).toList(),
                 (failed, refusal) -> rulings.set(settle.applyAsInt(failed.id()), refusal));
-    passed.forEach(it -> settle.applyAsInt(it.call().id()));
+    for (WayOut each : passed) {
+      int _ = settle.applyAsInt(each.call().id());
+    }
     positions.values().forEach(this::leave);
     return passed;
   }

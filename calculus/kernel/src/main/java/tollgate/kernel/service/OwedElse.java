@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Program;
@@ -82,11 +81,11 @@ public record OwedElse(
     Set<Term> followed = Returns.seen(program, true);
     List<OwedElse> all = new ArrayList<>();
     for (int i = 0; i < routines.size(); i++) {
-      Map<Term, Summary> elses = new IdentityHashMap<>();
-      summarise(routines.get(i).body(), endSeesCells, new Summary(), elses);
+      IdentityHashMap<Term, Summary> byTimer = new IdentityHashMap<>();
+      summarise(routines.get(i).body(), endSeesCells, new Summary(), byTimer);
       for (Term.Schedule it : timers.get(i)) {
         boolean renews = it.fuel() != null && runs.get(it.method()).get(i);
-        Summary of = Objects.requireNonNull(elses.get(it));
+        Summary of = Objects.requireNonNull(byTimer.get(it));
         boolean skipsCode = followed.contains(it) && of.steers;
         all.add(
             new OwedElse(
@@ -98,16 +97,16 @@ public record OwedElse(
 
   /** Adds a term to a summary, and notes that of each timer's {@code else}, in one walk. */
   private static void summarise(
-      Term term, boolean endSeesCells, Summary all, Map<Term, Summary> elses) {
+      Term term, boolean endSeesCells, Summary all, IdentityHashMap<Term, Summary> byTimer) {
     List<Term> parts = Subterms.parts(term);
     if (term instanceof Term.Schedule timer && timer.otherwise() != null) {
       Summary own = new Summary();
-      summarise(timer.otherwise(), endSeesCells, own, elses);
-      elses.put(timer, own);
+      summarise(timer.otherwise(), endSeesCells, own, byTimer);
+      byTimer.put(timer, own);
       all.add(own);
       parts = parts.subList(0, parts.size() - 1);
     }
-    parts.forEach(it -> summarise(it, endSeesCells, all, elses));
+    parts.forEach(it -> summarise(it, endSeesCells, all, byTimer));
     all.keepsNothing &= keepsNothing(term, endSeesCells);
     all.steers |= steers(term);
     switch (term) {

@@ -116,7 +116,7 @@ final class OutletFinder {
     mayBeKnown.addAll(spread(counters, it -> it.definition == null));
     Set<Data> ownForms = new TreeSet<>();
     // Many names may have one definition, whose literals may be as long as the program.
-    Map<Expr.Apply, Boolean> hasOwnForm = new IdentityHashMap<>();
+    IdentityHashMap<Expr.Apply, Boolean> hasOwnForm = new IdentityHashMap<>();
     for (Variable name : heard) {
       if (name.definition instanceof Expr.Apply form && hasOwnForm.put(form, true) == null) {
         ownForms.add(formOf(form));
