@@ -45,6 +45,7 @@
 - [Fast reads](fast-reads.md)
 - [The merge rule](merge.md)
 - [Replacing keys](replacing-keys.md)
+- [Consent names its account](consent-names-its-account.md)
 - [Limited keys](limited-keys.md)
 - [Guardians](guardians.md)
 - [Passkeys, P-256 and outside signers](passkeys.md)
@@ -61,6 +62,7 @@
 - [Running services](services-runtime.md)
 - [Backpressure from execution](backpressure.md)
 - [Binding finality](binding-finality.md)
+- [Waiting changes no outcome](waiting-keeps-its-place.md)
 - [Sealing a cut behind the next](sealing-behind.md)
 - [Counting services' work](metering-services.md)
 - [A table's work is counted by leaves](counting-leaves.md)
@@ -71,6 +73,8 @@
 - [The wait: what is left above the wire](the-wait.md)
 - [Blocks that travel with their cut](blocks-with-the-cut.md)
 - [Crews: no single member on a block's way](crews.md)
+- [A block waits as its bytes](packed-blocks.md)
+- [Sharing the pool by cost](sharing-by-cost.md)
 - [Liars, clocks and forks](liars-clocks-forks.md)
 - [Changing the committee, and the way back from disaster](changing-the-committee.md)
 - [Links between validators](links.md)
@@ -90,6 +94,7 @@
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
+- [Where the time goes in 0.8.0, and what its limits did](where-the-time-goes-in-0.8.0.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [The figures that release 0.7.0 published](summary-of-0.7.0.md)
 - [A power cut at full load, on real machines](power-cut-on-real-machines.md)
@@ -101,6 +106,7 @@
 - [Event streams](event-streams.md)
 - [Snapshots and history](snapshots-and-history.md)
 - [Leaps: catching up by certified changes](leaps.md)
+- [No one skips the last copy](the-last-copy.md)
 - [Coming back: fewer bytes, and sooner compiled](coming-back.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
 - [Coming back under load](returning.md)
@@ -131,6 +137,7 @@
 - [What the fixes of 0.7.0 cost](cost-of-0.7.0.md)
 - [What testers tried on 0.7.0](trials-of-0.7.0.md)
 - [The simulator, and what it found](simulator.md)
+- [Random histories with every limit drawn from the seed](histories-at-the-limits.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Faults on real processes](process-faults.md)
 - [Measuring the main job, and auditing the measurement](load-and-audit.md)

@@ -8,7 +8,31 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | none |
+| [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java). [`SquattersTest.noShopIsPaidWhoseOrderBounced`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) is expected to fail |
+| [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail |
+| [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail |
+| [The explorer lists an enumeration as `String<24>`, and verifies nothing](explorer-shows-the-ledgers-types.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java), [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) are expected to fail |
+| [A leader that keeps the queue full can keep out a large block for its term](full-queue-excuses-a-censor.md) | none | [`UnrunTest.aFullQueueExcusesNoCensorOfALargeBlock`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) is expected to fail |
+| [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts). [`HandoverListTest.aCommitteeOf300CanChangeDailyForTwelveYears`](../../network/schema/src/test/java/tollgate/schema/HandoverListTest.java) is expected to fail |
+| [Each ended service leaves a record for good](kept-labels-fill-the-ledger.md) | none | [`AfterTheEndTest.norDoLaterOnes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) is expected to fail |
+| [The libraries pay a contract that the command refuses to call](libraries-pay-a-flawed-contract.md) | none | [`FlawedCalleeTest.soNoPaymentToItIsSigned`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java) is expected to fail. TypeScript has no test, since nothing that it is given tells a sound pin from a flawed one |
+| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
+| [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) |
+| [One flipped bit loses some of a validator's cuts for good](one-bit-loses-a-validators-cuts.md) | `one-bit-loses-a-validators-cuts` | [`CutLogFaultsTest.oneBitInAVotersOpenFileCostsOnlyItsChunk`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`CutLogFaultsTest.andThatChunkIsAGapToBeFilled`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
+| [A validator whose links lose its blocks ends a sound leader's term](one-word-ends-a-sound-term.md) | none | [`ObjectionsTest.oneWhoseLinksLoseItsBlocksEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
+| [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
+| [The compiler passes a price that is skipped in a timer, or whose change it cannot follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) and `norOneWhoseChangeGoesToTheCallerUnderAnotherName` are expected to fail |
+| [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | none | [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail |
+| [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
+| [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
+| [A stranger who listens on an open name can have others' calls on it refused](squatter-has-calls-refused.md) | none | [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail |
+| [The targets for waits and rates are missed](targets-are-missed.md) | none | none. Speed is shown by benchmarks, and [the manual](../../docs/performance.md#repeating-them) says how to repeat them |
+| [One payment, signed by two sets of an account's keys, can run twice](twins-both-run.md) | none | [`AccountsTest.twinsThatAreSentAsBytesPayOnce`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) is expected to fail |
+| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.twoSplitsThatATestCovers`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
+| [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
+| [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
@@ -20,8 +44,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [Timers that each set two more hold `on end` off](multiplying-timers-hold-off-the-end.md) | none | [`ServiceEndTest.timersThatEachSetTwoMoreDoNotHoldOffTheEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail |
-| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [Plain output costs no steps](plain-output-costs-no-steps.md) | K32 | [`CutSharesTest.longPlainOutputCostsMoreThanShort`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
@@ -30,7 +52,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A sound plain program with a stack in a map can be refused as unsafe](stack-in-a-map-refused-as-bytes.md) | none | [`AuditTest.aStackInAMapBesideACallersNumberIsNoFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
 | [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
 
 ## Seen, and not explained
@@ -39,21 +60,22 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 
 | Bug | Ids | Test |
 |---|---|---|
-| [At 8,000 services a second on one core, two of six runs fell behind, and none of 0.6.0's](two-of-six-runs-fell-behind.md) | none | none in the suite, since it depends on the machine. Repeat `tools/stages --rate 8000 --seconds 60 --contracts services` |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none, since it was not reproduced |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
-| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
+| [At 8,000 services a second on one core, two of six runs fell behind, and none of 0.6.0's](two-of-six-runs-fell-behind.md) | none | none in the suite, since it depends on the machine. Repeat `tools/stages --rate 8000 --seconds 60 --contracts services` |
+| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java). None is expected to fail, since the waits were not reproduced |
 
 ## Shown to have no fix
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A purse that an earlier release bound to a program with imports takes any pins](old-bound-purse-takes-any-pins.md) | none | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out. [`OldCodeTest.theKeyOfABoundPurseCannotPayAServiceOfItsOwn`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) is expected to fail: the key pays all 900 to a service of its own |
+| [A network keeps the flaws of its old rules until it switches](old-rules-keep-their-flaws.md) | none | none is expected to fail. Released rules never change, so nothing could make one pass. Each linked bug has a test of its fix |
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
-| [A purse that an earlier release bound to a program with imports takes any pins](old-bound-purse-takes-any-pins.md) | none | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out |
 | [Cuts that everyone has pruned are lost, and a network that lacks some cannot be replayed](pruned-cuts-cannot-be-replayed.md) | K10 | [`LastCopyTest.aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) shows a late archive's gap |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Images of over half the disks, on rebooted machines, can fork history](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended |
@@ -66,7 +88,84 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 
 | Bug | Ids | Test |
 |---|---|---|
+| [After a power cut, a validator that had leapt could not get back to what it had signed](a-leap-was-relied-on-before-it-was-saved.md) | none | [`SkippedHeightsTest.allLeapInTurnAndThenLosePower`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
+| [An account file did not find its keys through a link](account-file-loses-its-keys-through-a-link.md) | `account-file-loses-its-keys-through-a-link` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [`account show` said that a revoked key signs for a second purse](account-show-names-a-revoked-key-for-a-second-purse.md) | `account-show-names-a-revoked-key-for-a-second-purse` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [An archive that sees a fork keeps the other branch's cuts](archive-keeps-the-other-branchs-cuts.md) | `archive-keeps-the-other-branchs-cuts` | [`ForkTest.anArchiveKeepsNoCutOfAnotherBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [The brake keeps a lying leader from being replaced](brake-shields-a-lying-leader.md) | none | [`BrakeTest`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) |
+| [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
+| [A follower of a follower calls heights of seconds ago pruned](chained-follower-calls-new-receipts-pruned.md) | `chained-follower-calls-new-receipts-pruned` | [`ChainedFollowersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChainedFollowersTest.java), [`DenialsTest.followersWaitForASourceThatSeeksUnlessTheyWaitInACircle`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java) |
+| [A deadline beat the short call of a payer with many runs](deadline-beats-a-busy-payer.md) | none | [`WaitingTest.aDeadlineWaitsForTheCallOfABusyPayer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [One liar's dear blocks make payments wait under honest leaders](dear-blocks-stall-honest-leaders.md) | none | [`DearLanesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearLanesTest.java) |
+| [Doors turned a revocation away in a full ledger, or behind its own payer](doors-turn-away-a-revocation.md) | `full-ledger-turns-away-a-revocation`, K33 | [`WaitingTest.aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [The explorer misreported refusals, signers and values](explorer-misreports-signers-and-values.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
+| [A `return` in a cell's first value left later cells blank](first-value-return-skips-cells.md) | `contracts/first-value-return-skips-cells` | [`HonestServicesTest.noFirstValueReturnsBeforeTheOthersAreSet`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `theAdviceForAFirstValueThatCanFailGivesSoundCode` |
+| [In a full ledger an escrow refunded the shipper although delivery was confirmed](full-ledger-turns-an-escrow.md) | `K3-full-ledger-turns-an-escrow`, K3 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A slip could name a guardian whom no one holds](guardian-in-hexadecimal.md) | `guardian-in-hexadecimal` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A heavy entry beside a long queue halted every validator](heavy-entry-behind-a-queue-halts-all.md) | `ledger/payout-behind-a-queue-halts-all`, `limits/long-queue-and-a-large-call-halt-all` | [`QueueAtItsLimitsTest.entriesThatOutweighWhatTheQueueLeavesOfACutRunLater`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java), and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
+| [An honest upgrade's source was called false](honest-upgrade-called-false.md) | `contracts/honest-upgrade-called-false`, `user/upgrade-posts-code-that-call-then-refuses` | [`HonestServicesTest.anUpgradeOfAServiceWhoseTimerMayAbortHasATrueSource`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `soHasOneWhoseImportsFileGivesOtherCostsThanTheLedger` |
+| [A node below `minHeight` denies a confirmed deployment on the intent routes](intent-read-ignores-min-height.md) | `intent-read-ignores-min-height` | [`MinHeightTest`](../../network/api/src/test/java/tollgate/api/MinHeightTest.java) |
+| [A lane owed for a program that only others had queued](lane-owes-for-others-program.md) | none | [`WaitingTest.aLaneOwesForAProgramOnlyWhileItHasACallOfItQueued`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A change of owners whose receipt was late left no account file](late-key-change-leaves-no-account-file.md) | `late-key-change-leaves-no-account-file` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A later payment hid a skipped price](later-payment-hides-a-skipped-price.md) | `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.noLaterPaymentHidesASkippedPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
+| [A thief's guardian outlived the replacement of a leaked key](leaked-keys-guardian-outlives-its-replacement.md) | `leaked-keys-guardian-outlives-its-replacement` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`DescriptionTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/DescriptionTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [Two power cuts lost confirmed receipts for good, with every disk whole](leaps-after-power-cuts-lose-receipts.md) | none | [`SkippedHeightsTest.theServerOfEveryonesLeapLosesPowerToo`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
+| [A validator that leaves the committee deletes its last cuts](leaver-drops-its-last-cuts.md) | `leaver-drops-its-last-cuts` | [`RunningHandoverTest.aLeaverKeepsItsLastCutsThoughItsPowerFails`](../../tools/sim/src/test/java/tollgate/sim/stories/RunningHandoverTest.java) |
+| [One validator's word made `account show` name a revoked key](liar-hides-a-replaced-owner.md) | `liar-hides-a-replaced-owner` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [One liar's blocks run honest validators out of heap](liars-blocks-fill-honest-heaps.md) | none | [`LiarsHeapTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LiarsHeapTest.java) |
+| [A limited key could not be given a method of `lot/7`](limited-key-cannot-name-a-label-with-a-slash.md) | `limited-key-cannot-name-a-label-with-a-slash` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A limited key signed a file that could never run](limited-key-signs-a-file-that-can-never-run.md) | `limited-key-signs-a-file-that-can-never-run` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [Restored disks fork with no reboot, if systemd has cleared shared memory](logout-lets-restore-fork.md) | `logout-lets-restore-fork` | [`SharedVoteTraceTest.theLastVoteOutlastsALogoutButNotAnErasure`](../../network/node/src/test/java/tollgate/node/host/SharedVoteTraceTest.java) |
+| [Under `nice`, a validator that ran as root raised its background threads above the rest](lowering-a-priority-raised-it.md) | none | [`BackgroundPriorityTest.aThreadThatIsAlreadyLowerStaysSo`](../../network/node/src/test/java/tollgate/node/BackgroundPriorityTest.java) |
+| [In a full ledger the merge ran calls](merge-runs-a-call.md) | K87 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [`name` said that another could take an ended service's label](name-says-another-can-take-the-label.md) | `name-says-another-can-take-the-label` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [When the last validator stops, the critical alert clears](no-critical-alert-when-all-are-down.md) | `no-critical-alert-when-all-are-down` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
+| [One start of an earlier release deleted confirmed receipts](old-release-eats-new-history.md) | `operator/old-release-eats-new-history` | [`DataFolderTest.aFolderThatAReleaseHasWrittenInIsClosedToThoseBeforeIt`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [Behind a proxy, one client's bad requests end the others' streams](one-clients-bad-requests-end-all-streams.md) | `one-clients-bad-requests-end-all-streams` | [`MultiplexerTest.noNumberOfBadRequestsEndsAnotherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
+| [One old balance took the last payments out of a day's statement](one-follower-cuts-a-statement-short.md) | `one-follower-cuts-a-statement-short` | [`PaymentReportsTest.anOldBalanceDoesNotShortenAPeriodThatIsOver`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
+| [Any one liar in a crew silences it](one-liar-silences-its-crew.md) | none | [`CrewsTest.norDoThoseThatAtOnceTellTheirCrewsToStandDown`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
+| [One owner's damaged key file stopped the other two](one-owners-key-file-blocks-the-other-two.md) | `one-owners-key-file-blocks-the-other-two` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [Bids were refused for good by an auction that then went on](open-auction-is-called-retired.md) | `open-auction-is-called-retired` | [`WaitingTest.aBidAfterTheFirstCloseWaitsForOneThatPutsItOff`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [In TypeScript an outside key could not pay or sponsor a file](outside-key-cannot-sponsor-or-pay-a-file.md) | `outside-key-cannot-sponsor-or-pay-a-file` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [A liar that padded true changes kept a returning validator leaping](padded-leaps-keep-a-validator-behind.md) | none | [`LeapsTest.theOnlyNeighbourIsNotAskedAgainAndAgainIfItsTrueChangesTakeLongToMake`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
+| [Behind a balancer of followers, a table of several pages cannot be read](pages-fail-behind-a-balancer.md) | `pages-fail-behind-a-balancer` | [`inquiries.txt`](../../vectors/inquiries.txt) |
+| [A passkey whose signatures validators refuse got an address](passkey-that-cannot-sign-gets-an-address.md) | `passkey-that-cannot-sign-gets-an-address` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
+| [A passkey with no public key got an address that no one could spend](passkey-with-no-public-key-loses-money.md) | `passkey-with-no-public-key-loses-money` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
+| [`no-receipt` gave a last moment, and the payment ran after it](payment-runs-after-its-last-moment.md) | `payment-runs-after-its-last-moment` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
+| [A guardian's proposal read as the account's own call](proposal-passes-for-the-owners.md) | `proposal-passes-for-the-owners` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [One liar's queue shuts every lane](queue-shuts-all-lanes.md) | none | [`UnrunTest.aLaneWithinItsShareFitsWhateverAnotherOwes`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
+| [A timely bid was lost if a service passed it on](queued-bid-loses-through-a-broker.md) | `K1-queued-bid-loses-through-a-broker`, K1 | [`WaitingTest.aPlainDeadlineWaitsForABidThatAServicePassesOn`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A queued deployment that outlived its long window halted every validator](queued-call-outlives-its-window.md) | `halts/queued-call-outlives-its-window-and-halts-all` | [`QueueAtItsLimitsTest.aQueuedRunOutlivesItsLongWindow`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java) and `aQueuedPaymentRunsInTheCutThatRefundsItsId`, and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
+| [A timely bid failed the test of `now()`](queued-call-sees-a-late-clock.md) | `K14-queued-call-sees-a-late-clock`, K14 | [`WaitingTest.aQueuedCallSeesTheTimeAtWhichItWasFinal`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A queued bid that asked for more time closed the auction](queued-extension-closes-an-auction.md) | `queued-extension-shuts-out-timely-calls` | [`WaitingTest.queuedBidsThatAskForMoreTimeThanIsLeftDoNotCloseTheLot`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A queued run's receipts came out of order, and missed its signers](queued-runs-receipts-mislead.md) | `follow-up-comes-before-the-final-receipt`, `signer-never-hears-how-a-long-run-ended`, `queued-long-run-lacks-whole-run` | [`WaitingTest.aQueuedRunGetsItsReceiptsInOrderAndItsSignerHearsOfTheFirstAndLast`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A payment that was built again paid twice, after its key was renewed](rebuilt-payment-pays-twice.md) | `rebuilt-payment-pays-twice` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [A recovery from disaster hung if both survivors had just leapt](recovery-hangs-after-survivors-leapt.md) | none | [`SkippedHeightsTest.aRecoveryEndsThoughBothSurvivorsHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
+| [A guardian took an account although its cancel was final in time](recovery-overtakes-a-final-cancel.md) | `recovery-overtakes-a-final-cancel` | [`WaitingTest.aFinishStaysBehindACancelThatWasFinalInTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [Renewing a limited key stopped its bot](renewing-a-limited-key-stops-the-bot.md) | `renewing-a-limited-key-stops-the-bot` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [Replacing a key turned two of three into one of three](replacing-a-key-silently-lowers-the-threshold.md) | `replacing-a-key-silently-lowers-the-threshold` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [After a leap, a copy of what has run waits out its time and is called pending](resend-after-a-leap-stays-pending.md) | `resend-after-a-leap-stays-pending` | [`WaitersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WaitersTest.java) |
+| [After a rolling restart, a needed validator could not catch up](rolling-restart-strands-a-needed-validator.md) | none | [`SkippedHeightsTest.oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
+| [A second owner's key was recorded as the caller](second-owners-key-is-recorded-as-the-caller.md) | `second-owners-key-is-recorded-as-the-caller` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A service with a timer in every cut never left the queue](service-with-timers-never-leaves-the-queue.md) | `service-with-timers-never-leaves-the-queue` | [`WaitingTest.theQueueDrainsThoughATimerIsDueInEveryCut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A disk that is short for a moment loses all receipts older than an hour](short-disk-drops-receipts-before-cuts.md) | `short-disk-drops-receipts-before-cuts` | [`SmallDiskTest.aSuddenShortageTakesNoReceiptWhileCutsCanEndIt`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`SmallDiskTest.receiptsGoOneFileAtATimeAndOnlyUntilTheShortageEnds`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [`sign` did not show for whom a key signs](sign-hides-the-caller.md) | `sign-hides-the-caller` | [`DescriptionTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/DescriptionTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [The command waited for a signer's child](signer-that-starts-an-agent-hangs.md) | `signer-that-starts-an-agent-hangs` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A validator never fetched the cuts that it had skipped](skipped-cuts-were-never-fetched.md) | none | [`SkippedHeightsTest.skippedCutsAreFetchedLaterThoughOneSourceLies`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A validator called a deployment `unknown` while it was still fetching its receipt](skipped-intent-is-denied.md) | none | [`LeapsTest.whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
+| [`spares` counts a validator whose disk is too slow to vote in time](slow-disk-counts-as-spare.md) | `slow-disk-counts-as-spare` | [`WhoIsOutTest.ifThereIsASpareThenOneMoreCanStop`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
+| [A statement put each of a service's references on every payment to that payee](statement-books-an-invoice-on-other-payments.md) | `statement-books-an-invoice-on-other-payments` | [`PaymentReportsTest.eachInvoiceOfABatchIsBookedOnce`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`BookingTest`](../../ledger/protocol/src/test/java/tollgate/protocol/BookingTest.java) |
+| [`statement` crashed for a purse with over 100 assets](statement-crashes-past-100-assets.md) | `statement-crashes-past-100-assets` | [`PaymentReportsTest.aStatementHasMoreThanAPageOfAssets`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
+| [After a handover, `statement --against` refused a true balance](statement-refuses-its-own-balance-after-a-handover.md) | `statement-refuses-its-own-balance-after-a-handover` | [`PaymentReportsTest.aBalanceFromAfterAHandoverSuitsAnOlderNetworkFile`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
+| [One token from a stranger broke TypeScript's `particulars` for a whole page](stranger-breaks-particulars.md) | `stranger-breaks-particulars` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
+| [A stranger's text showed as the payer's, on money that a service paid](stranger-writes-a-payers-reference.md) | `stranger-writes-a-payers-reference` | [`PaymentReportsTest.whatAServiceCollectsHasNoPayersReference`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
+| [`submit` paid, and then exited with an error](submit-fails-after-paying.md) | `submit-fails-after-paying` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A call with a thousand rows was refused in an empty ledger](thousand-rows-are-refused.md) | none | [`LateCallsTest.andACallThatGoesThroughAThousandRows`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [A typed call threw after it had run and paid](typed-call-throws-after-it-has-paid.md) | `typed-call-throws-after-it-has-paid` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`PaymentReportsTest.aCallsReceiptIsShownThoughItsMessagesCannotBeRead`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
+| [A few small deployments stalled every validator for ten seconds](unmetered-work-stalls-cuts.md) | `contracts/deadline-search-stalls-cuts`, `contracts/timer-walks-its-else-unmetered`, `contracts/outlet-analysis-is-quadratic` | [`UnmeteredWorkTest`](../../ledger/state/src/test/java/tollgate/state/UnmeteredWorkTest.java), which holds what a cut allocates to its ticks |
+| [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
+| [The command paid a flawed contract that lay behind a plain upgrade](upgrade-hides-a-flawed-callee.md) | `clients/upgrade-hides-a-flawed-callee` | [`DeceptionTest.aFlawedContractBehindAPlainUpgradeIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [`verify` called a sound proof of an account's owners damaged](verify-calls-a-sound-account-proof-damaged.md) | `verify-calls-a-sound-account-proof-damaged` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A follower that was behind took its sources of 0.7.0 for failing](old-source-refuses-a-leap.md) | none | [`SourceLinksTest`](../../network/node/src/test/java/tollgate/node/SourceLinksTest.java) |
 | [A read within 2 ms of a drift was answered from the drifted state](read-right-behind-a-drift.md) | none | [`FailingReadsTest.aReadRightBehindADriftIsNotAnsweredFromIt`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [An import's answer with a stack and a member was not tested, or did not compile](answers-with-stacks-and-members.md) | none | [`GeneratedSourcesTest`](../../calculus/soundness/src/test/java/tollgate/soundness/services/GeneratedSourcesTest.java) |
@@ -74,7 +173,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [The explorer and the freight board said too little in a stall, and forgot their place](pages-say-too-little.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [The example exchange could be robbed, and could lock money](the-exchange-could-be-robbed.md) | none | [`ScenarioTest.theExchangePassesItsScenarios`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [A leader can censor and not be deposed, by raising doubt about the last cut](censor-excused-by-doubt.md) | none | [`UnrunTest.doubtAboutTheLastCutExcusesNoCensor`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java), [`FalseChangesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FalseChangesTest.java) |
-| [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
 | [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`FinalQueueTest`](../../ledger/state/src/test/java/tollgate/state/FinalQueueTest.java) |
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
 | [Sound programs that 0.4.0 proved were refused with advice that did not fit them](advice-for-sound-programs.md) | `break-prover3/sound-programs-refused` | [`AdviceTest.aFeeHelperRehomesWhatItAnswersWith`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.anUpgradeRehomesAPartysTopUp`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.aParameterLimitsAListBesideALiteral`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.twoDebitsStandInOneBlock`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
@@ -118,7 +216,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A service that 0.6.0 built passed, though its source is refused](built-service-is-not-audited.md) | none | [`AuditTest.aBuiltServiceIsRefusedAsItsSourceIs`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
-| [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`OffersTest.aProgramThatPaysMakesNoOfferOutsideTry`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
@@ -304,7 +401,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A handover on the other branch of a fork is followed, and deletes the state](handover-of-another-branch.md) | `operator/fork-with-handover-destroys-branch` | [`ForkTest.aHandoverOnAnotherBranchStopsWhoeverHasGonePastItAndIsNeverFollowed`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A handover strands a validator that is one cut behind, so one fault stops receipts for 9 s](handover-strands-a-validator.md) | `consensus/handover-strands-a-validator` | [`HearsayTest.oneThatMissedOnlyTheLastCutsIsSoonBackForItsVote`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
-| [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts) |
 | [After enough changes of committee, every validator halts for good](handovers-outgrow-their-file.md) | `operator/handovers-outgrow-their-file` | [`NetworkFileTest.aFileWithAllTheHandoversThatThereIsRoomForCanBeRead`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java) |
 | [A validator that never answered pages made proofs of old history slow](hanging-liar-slows-the-proof.md) | none | [`PageTallyTest.aValidatorThatHangsIsWaitedForOnlyWhileLittleIsProved`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A join that is turned away for its weight halts every validator](heavy-join-halts.md) | none | [`HeavyTermsTest.aJoinThatIsTooHeavyForItsMessagesIsDroppedIfItComesLast`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
@@ -378,7 +474,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Accounts could come to own only each other, and were locked](owners-close-a-circle.md) | none | [`OwnerCirclesTest`](../../ledger/state/src/test/java/tollgate/state/OwnerCirclesTest.java) |
 | [A timer's `else return` told its caller nothing](timer-else-still-lost.md) | `timer-else-still-lost` | [`TimerElseTest.norMayItReturnEarlyToACallerThatGoesOn`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
 | [A timer got neither its turn nor its `else`](late-timer-loses-its-else.md) | `late-timer-that-can-end-skips-its-else`, `timer-loses-its-else` | [`TimerElseTest`](../../ledger/state/src/test/java/tollgate/state/TimerElseTest.java) |
-| [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [`upgrade --withdraw` exits with 0 though the new code already runs](late-withdrawal-says-nothing.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
@@ -647,7 +742,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A sponsor put up more than `sign` showed](sponsor-pays-more-than-shown.md) | `sponsor-pays-more-than-shown` | [`CeilingTest`](../../ledger/state/src/test/java/tollgate/state/CeilingTest.java), [`SponsoringTest`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A purse that was bound to a program took any imports](bound-purse-takes-any-imports.md) | `bound-purse-takes-any-imports` | [`PurseNamesTest`](../../clients/java/src/test/java/tollgate/client/PurseNamesTest.java), [`SponsoringTest`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A replaced key still signed for other accounts that listed it](revoked-key-owns-elsewhere.md) | none | [`RotationTest.aKeyThatIsReplacedInItsOwnAccountIsReplacedInThoseThatListIt`](../../ledger/state/src/test/java/tollgate/state/RotationTest.java), [`AccountsTest.anOwnerWhoReplacesTheirKeyKeepsTheirPlace`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
-| [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
 | [A stranger's reference passed for its sponsor's](sponsors-fuel-backs-a-reference.md) | none | [`TrailTest.aSponsorsFuelBacksNoReference`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
 | [A stolen limited key shut its account's owners out](limited-key-blocks-its-owners.md) | none | [`LimitedKeysTest.itNeverWaitsForAnImportInItsOwnersPlaces`](../../ledger/state/src/test/java/tollgate/state/LimitedKeysTest.java) |
 | [A sponsor paid a user's bond](sponsor-pays-bond.md) | `sponsor-pays-bond` | [`SponsoringTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
@@ -741,7 +835,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [TypeScript refuses bytes from another realm](bytes-of-another-realm-refused.md) | `bytes-of-another-realm-refused` | [`shapes.test.ts`](../../clients/typescript/test/shapes.test.ts) |
 | [A browser calls a proxy's redirect a false answer](browser-calls-a-redirect-a-lie.md) | `browser-calls-a-redirect-a-lie` | [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
 | [A turn that a full ledger put off could pass another service's deadline](held-clock-passes-deadlines.md) | none | [`HeldClockTest`](../../ledger/state/src/test/java/tollgate/state/HeldClockTest.java) |
-| [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -769,7 +862,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | [`BackfillTest.aNamedSourceIsWaitedForUntilItAnswers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [An archive that started as a member, on an empty disk, kept no deployments](voting-archive-starts-without-cuts.md) | none | [`VotingArchiveTest.soDoesOneThatVotesFromAnEmptyDisk`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
-| [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
 | [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
