@@ -39,7 +39,12 @@ An old `now()` is safe only if the code can learn nothing later. That is why a s
 `SameOutcomesTest` plays each seeded history on a ledger whose cuts hold everything and on one whose cuts hold 12. Every call and timer reports its `now()` and how many came before it. Under rules 8 the two differ.
 
 Its first run found one difference: a plain timer for `now()` fired at the old time if the clock had stood still over a cut's end. The clock now stores its first serial.
-With first slices a fifth of the real ones, one seed of six ordered a service's message and a plain call of the *same* time differently. Order within one time was never promised, so the test keeps the real least slice.
+Next, a service's message and a plain call of the same time changed places. We blamed small first slices, which was wrong: a message that had been launched early was not served when the clock reached it. And the clock once stopped at a timer's due time, which was no cut's.
+
+Of 24 seeds, five then still differed. One had two services' timers due in the same millisecond, whose order was never promised, and the history now avoids that. In the others that we read, timers had later times than they should. Cuts had 400,000 ticks, and their share for timers seems too small to load the five services. That is the rule's stated end, so the test's cuts now have 1.6 million. It does show that the end is near: the mark is one for all services.
+Two seeds then differed by one cut: the log lacked the cut in which the queue had emptied.
+
+Reading found one more. A queued call lost its place if its lines had grown, and so whenever an upgrade that adds an import was posted ahead of it. That upgrade is due after the call's time, so only an import that was unknown at its arrival counts now.
 
 ## Cost
 

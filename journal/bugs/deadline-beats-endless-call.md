@@ -25,4 +25,4 @@ Forty payers' 40,000 timers for one time fired up to 4 s late. A cut's work is b
 Refusing its calls from then on would let any subscriber lock the money that those calls pay out. Refusing at their start all slow contracts that send on a name they were given would refuse every one that answers its caller. Either is a greater loss.
 A caller's own long loop escapes the refusal only by a listener that comes after it was accepted, a name that an open name's listener tells it, a bare counter as a name, or a computed name of a form that it listens on itself. Refusing those too would refuse ordinary programs that meet no deadline.
 
-**A short call can still lose while it is queued, if its way is not known.** [A queued call](deadline-beats-a-queued-call.md) holds the deadlines behind its imports, literal open names and plain forwarders. [The promises](../../docs/promises.md#final-blocks) list the ways that the search does not follow, and its limits. Those were found by reading, and have no test.
+**A short call no longer loses while it is queued,** by any way: see [rules 9](../waiting-keeps-its-place.md). They also keep a slow call's place for 16 slices, where rules 8 refused it.

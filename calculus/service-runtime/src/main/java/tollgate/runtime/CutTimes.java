@@ -26,9 +26,13 @@ final class CutTimes {
     this.times = new OrderedMap(records, Family.CUT_TIMES.key());
   }
 
-  /** Call it first in a cut, with the time of the oldest call that waits, or never. */
-  void begin(long previousMs, long awaitedMs) {
-    if (awaitedMs <= previousMs) {
+  /**
+   * Call it first in a cut, with the time of the oldest call that waits, or never.
+   *
+   * @param isCatchingUp whether the cut before has left turns that may have waited for calls
+   */
+  void begin(long previousMs, long awaitedMs, boolean isCatchingUp) {
+    if (awaitedMs <= previousMs || isCatchingUp) {
       times.put(keyOf(previousMs), new byte[0]);
     }
     for (int count = 0; count < FORGOTTEN_MAX; count++) {

@@ -46,10 +46,15 @@ final class TurnOrder {
   /** Looks up the turns that earlier cuts have left, so that no later one goes before them. */
   void begin(long previousMs) {
     long awaitedMs = world.awaitedSinceMs();
-    cut.services.cutTimes.begin(previousMs, awaitedMs);
-    long ticksMax = cut.ticks() + effortTicks / 2;
+    CutTimes times = cut.services.cutTimes;
     boolean hasWaited =
-        cut.services.cutTimes.firstFrom(previousMs - PATIENCE_MS, cut.timeMs) < cut.timeMs;
+        awaitedMs <= previousMs
+            || times.firstFrom(previousMs - PATIENCE_MS, cut.timeMs) < cut.timeMs;
+    times.begin(
+        previousMs,
+        awaitedMs,
+        hasWaited && cut.services.agenda.dueAt(previousMs + 1, 0, Agenda.HEAVIEST) != null);
+    long ticksMax = cut.ticks() + effortTicks / 2;
     if (hasWaited
         && !cut.services.agenda.visitDueAt(
             previousMs + 1,

@@ -74,6 +74,33 @@ class CertifiedReceiptTest {
   }
 
   @Test
+  void aRunIsWholeWithoutTheReceiptThatSaysItWasQueued() {
+    CertifiedReceipt queued = running(0);
+    CertifiedReceipt first = running(3);
+
+    assertThat(CertifiedRun.of(List.of(queued, first)).map(CertifiedRun::parts))
+        .contains(List.of(first));
+  }
+
+  private static CertifiedReceipt running(long bound) {
+    Movements moved = new Movements(List.of(new Amount(Hash.ZERO, 3)), List.of(), 0);
+    Receipt receipt =
+        new Receipt(
+            Hash.ZERO,
+            Receipt.Status.RUNNING,
+            1 + bound,
+            2,
+            Hash.ZERO,
+            bound,
+            0,
+            Charge.NONE,
+            moved,
+            Effects.NONE,
+            null);
+    return new CertifiedReceipt(receipt, new ReceiptPath(List.of()), certifiedBy(3).certified());
+  }
+
+  @Test
   void everyReceiptOfEverySizeOfCutLeadsToTheRoot() {
     assertThat(ReceiptTree.of(PREVIOUS_ROOT, List.of()).root()).isEqualTo(PREVIOUS_ROOT);
     for (int count = 1; count < 35; count++) {

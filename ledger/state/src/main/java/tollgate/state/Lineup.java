@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Header;
 import tollgate.protocol.Authority;
+import tollgate.protocol.Call;
 import tollgate.runtime.Services;
 import tollgate.state.FinalQueue.Place;
 
@@ -42,14 +45,21 @@ final class Lineup {
     this.timeMs = timeMs;
     for (Candidate candidate : ofQueue) {
       Place place = queue.placeOf(candidate.id());
-      // One that was final before a service that it imports has stood in no line of that one's.
-      if (place != null
-          && place.isKept()
-          && (!candidate.call().isDirect()
-              || new HashSet<>(place.holds()).containsAll(touches.linesOf(candidate.call())))) {
+      if (place != null && place.isKept() && holdsItsServices(place, candidate.call())) {
         placed.put(candidate.id(), place);
       }
     }
+  }
+
+  /** One that was final before a service that it imports has stood in no line of that one's. */
+  private static boolean holdsItsServices(Place place, Call call) {
+    List<Header.Import> declared = call.program().program().header().imports();
+    return !call.isDirect()
+        || IntStream.range(0, declared.size())
+            .allMatch(
+                i ->
+                    declared.get(i).isSentOn()
+                        || place.holds().contains(call.intent().imports().get(i).pin()));
   }
 
   boolean isPlaced(Candidate candidate) {

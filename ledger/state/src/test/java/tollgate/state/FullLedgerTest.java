@@ -9,10 +9,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.edition.Edition;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.ServiceStory.Published;
@@ -100,6 +105,32 @@ class FullLedgerTest {
     run(many(2, i -> exchange.callOf(i, "import vote\nvote!(1)", safe, "vote")));
 
     assertThat(exchange.money(5)).isEqualTo(MONEY + 500);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/way-out-runs-out.md", withExceptions = AssertionError.class)
+  void norOneThatNeedsSixVotes() {
+    String source =
+        SAFE.replace("_ <- votes & _ <- votes", "_ <- votes" + " & _ <- votes".repeat(5));
+    CheckedCut.Entry safe = exchange.deploy(0, source, Exchange.address(Exchange.wallet(5)));
+    run(List.of(safe));
+    fill(story.deployPlain("log", LOG));
+
+    run(many(6, i -> exchange.callOf(i, "import vote\nvote!(1)", safe, "vote")));
+
+    assertThat(exchange.money(5)).isEqualTo(MONEY + 500);
+  }
+
+  @Test
+  void doorsStillTakeARevocationWithALongWindow() {
+    fill(story.deployPlain("log", LOG));
+    exchange.lifetimeMs = 3 * Window.BRIEF_MS_MAX;
+    Intent empty =
+        exchange.deploy(1, EmptyBlock.PROGRAM, it -> it).authorized().deployment().intent();
+    Owners second = Owners.first(DevelopmentPurses.key(1).publicKey()).renewed();
+
+    assertThat(exchange.ledger.hasRoomForId(empty.changingTo(second))).as("a new record").isFalse();
+    assertThat(exchange.ledger.hasRoomForId(empty.changingTo(second.renewed()))).isTrue();
   }
 
   @Test

@@ -58,7 +58,7 @@ final class RacingHistory {
       ends never {
         table lines: (Nat, Nat) -> Wide
         method grind() {
-          let some = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]
+          let some = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20]
           each a in some { each b in some { lines.put((a, b), (lines.get((a, b)) else 0) + 1) } }
         }
       }""";
@@ -168,9 +168,11 @@ final class RacingHistory {
     int user = 1 + random.nextInt(4);
     int ms = DELAYS_MS[random.nextInt(DELAYS_MS.length)];
     Published service = List.of(desk, porter, broker, lot).get(random.nextInt(4));
+    // The porter's timers call the desk, so none is due in the same millisecond as the desk's.
     return switch (random.nextInt(14)) {
       case 0, 1, 2 -> block(user, service, "note(n)", n, 0);
-      case 3, 4, 5 -> block(user, service, "later(n, ms)", n, ms);
+      case 3, 4, 5 ->
+          block(user, service, "later(n, ms)", n, service.equals(porter) && ms > 0 ? ms + 7 : ms);
       case 6 -> block(user, lot, "extend(ms)", n, random.nextInt(20) == 0 ? ms : 1_500);
       case 7, 8 -> {
         String source = "param n: Int, ms: Int\nimport book from \"book.rho\"\nbook!(n, ms)";

@@ -28,11 +28,12 @@ class SameOutcomesTest {
                   STANDARD.runs(),
                   STANDARD.waiting()));
 
+  /** Its share for timers must still load all the services, or they would lose their times. */
   private static final Budget TINY =
       new Budget(1_000, 16_000, 16_000, 115_000, 1_000, 100_000)
           .within(
               new CutLimits(
-                  new CutLimits.Size(12, 4, 400_000, 400_000, 50_000, 20_000, 32_000),
+                  new CutLimits.Size(12, 4, 1_600_000, 1_600_000, 50_000, 20_000, 32_000),
                   new CutLimits.Runs(STANDARD.runs().slow(), 3),
                   STANDARD.waiting()));
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.CutLimits;
 import tollgate.kernel.Data;
@@ -123,6 +124,37 @@ class WaitingTest {
 
     assertThat(exchange.fate(bid)).isEqualTo("EXECUTED");
     assertThat(exchange.money(0)).isEqualTo(MONEY + 30);
+  }
+
+  @Test
+  void norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway() {
+    String members =
+        "ends never upgradable by owner after 1000 { method look() { emit(now()) } %s }";
+    Published desk = story.deploy("desk", "ends never { method ping() { } }");
+    Published shop = story.deploy("shop", members.formatted(""));
+    byte[] code =
+        story
+            .successor(shop, members.formatted("method pass() { desk.ping() }"), desk)
+            .orThrow()
+            .program()
+            .bytes();
+    List<Entry> entries = many(100, _ -> story.block(1, "shop.look()", shop));
+    Entry last = entries.getLast();
+    entries.addFirst(story.posting(0, shop, code));
+
+    long finalMs =
+        exchange
+                .cutOf(List.of(many(100, _ -> story.block(0, "shop.look()", shop))))
+                .checkpoint()
+                .timeMs()
+            + Exchange.CUT_MS;
+    exchange.cutOf(List.of(entries));
+    exchange.settle();
+
+    assertThat(exchange.fate(entries.getFirst())).isEqualTo("EXECUTED");
+    assertThat(exchange.answer(last).effects().events())
+        .singleElement()
+        .matches(it -> it.value().equals("" + finalMs));
   }
 
   @Test
@@ -331,6 +363,26 @@ class WaitingTest {
     IntStream.range(0, 6).forEach(_ -> exchange.cut());
 
     assertThat(exchange.ledger.queuedBytes()).containsOnlyKeys(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/payments-pass-queued-calls.md",
+      withExceptions = AssertionError.class)
+  void aBidderCannotCallAQueuedBidOffByEmptyingItsPurse() {
+    Published mill =
+        story.deploy(
+            "mill",
+            "ends never { method grind() { %s }\nmethod bid(offer: Stack) { deposit(offer, owner) } }"
+                .formatted(CutSharesTest.HASHING));
+    exchange.cutOf(List.of(many(30, _ -> story.block(2, "mill.grind()", mill))));
+    Entry bid = story.block(1, "mill.bid(draw(wallet, 1000))", mill);
+    exchange.cut(bid);
+
+    exchange.cut(exchange.transfer(1, 3, 1000));
+    exchange.settle();
+
+    assertThat(exchange.fate(bid)).isEqualTo("EXECUTED");
   }
 
   private Entry queuedBid() {
