@@ -8,9 +8,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
@@ -163,22 +162,23 @@ final class RunInOrder {
         positions.put(order.get(position).id(), position);
       }
     }
-    ToIntFunction<Hash> settle =
-        id -> {
-          int position = Objects.requireNonNull(positions.remove(id));
-          lineup.onGone(order.get(position));
-          return position;
-        };
+    Map<Hash, Ruling> refusals = new HashMap<>();
     List<WayOut> passed =
         merged
             .room()
             .tryAll(
                 positions.values().stream().map(order::get).toList(),
-                (failed, refusal) -> rulings.set(settle.applyAsInt(failed.id()), refusal));
-    for (WayOut each : passed) {
-      int _ = settle.applyAsInt(each.call().id());
-    }
-    positions.values().forEach(this::leave);
+                (failed, refusal) -> refusals.put(failed.id(), refusal));
+    Set<Hash> passedIds = passed.stream().map(it -> it.call().id()).collect(Collectors.toSet());
+    positions.forEach(
+        (id, position) -> {
+          if (refusals.containsKey(id) || passedIds.contains(id)) {
+            rulings.set(position, refusals.getOrDefault(id, Ruling.Plain.ACCEPT));
+            lineup.onGone(order.get(position));
+          } else {
+            leave(position);
+          }
+        });
     return passed;
   }
 

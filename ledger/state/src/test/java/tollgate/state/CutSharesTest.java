@@ -263,10 +263,12 @@ class CutSharesTest {
   @Test
   void aVastDepositHoldsUpNoSmallOne() {
     exchange = new Exchange(SLOW, Exchange.FUEL, new Tariff(1, 256 << 10));
-    long ownUnits = exchange.dryRun(slowHoard(0, 0)).surcharge().deposit();
+    long ownUnits = exchange.dryRun(slowHoard(0, 0, 500)).surcharge().deposit();
     long restBytes = (239 << 10) - exchange.ledger.keptBytes() - ownUnits * Tariff.UNIT_BYTES;
-    CheckedCut.Entry vast = slowHoard(0, restBytes);
+    CheckedCut.Entry vast = slowHoard(0, restBytes, 500);
     exchange.cut(vast);
+    // Until it has had its slices, and so lost its place.
+    IntStream.range(0, 20).forEach(_ -> exchange.cut());
     CheckedCut.Entry small = hoard(1, 1);
     exchange.cut(small);
     assertThat(exchange.isAnswered(vast)).isFalse();
@@ -376,15 +378,19 @@ class CutSharesTest {
 
   /** It takes many steps before it stores anything. */
   private CheckedCut.Entry slowHoard(int user, long spareBytes) {
+    return slowHoard(user, spareBytes, 100);
+  }
+
+  private CheckedCut.Entry slowHoard(int user, long spareBytes, int turns) {
     String source =
         """
         param spareBytes: Nat
         param x
         new go in {
           contract go(@n: Nat) = { if (n > 0) { go!(n - 1) } else { %s } } |
-          let @fuel <- draw(payer, 50000) in {%% go!(100) %%}[fuel] else { Nil }
+          let @fuel <- draw(payer, 50000) in {%% go!(%d) %%}[fuel] else { Nil }
         }"""
-            .formatted(storing(1));
+            .formatted(storing(1), turns);
     return exchange.deploy(user, source, new Data.Int(spareBytes), LONG_TEXT);
   }
 
