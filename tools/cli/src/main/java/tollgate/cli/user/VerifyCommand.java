@@ -286,7 +286,7 @@ final class VerifyCommand implements Action {
     if (saved.find("owners").isPresent()) {
       return claimOfOwners(Decoder.whole(bytes, CertifiedOwners::decode), committee);
     }
-    if (saved.find("stateRoot").isEmpty()) {
+    if (saved.find("stateHash").isEmpty()) {
       throw Failure.of(
           "not-certified", file + " is of no kind that verify takes, or lacks a field");
     }
