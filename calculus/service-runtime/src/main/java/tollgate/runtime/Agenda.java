@@ -79,8 +79,8 @@ final class Agenda {
   }
 
   /** When a service's turn is, or never. */
-  static long turnMsOf(Deployed service) {
-    byte[] key = service.state().get(Layout.TURN_KEY);
+  static long turnMsOf(OrderedMap state) {
+    byte[] key = state.get(Layout.TURN_KEY);
     return key == null ? Charter.NEVER : timeOf(key);
   }
 

@@ -104,6 +104,12 @@ final class Catalog {
     return decoded == null ? List.of() : decoded.charter().bindings().imports();
   }
 
+  /** When a service's turn is, or never. It loads no program. */
+  long turnMsOf(Hash id) {
+    Decoded decoded = records.decoded(Family.CHARTER.key(id), Decoded.class, this::decode);
+    return decoded == null ? Charter.NEVER : Agenda.turnMsOf(decoded.state());
+  }
+
   boolean has(Hash id) {
     return records.get(Family.CHARTER.key(id)) != null;
   }

@@ -106,7 +106,8 @@ final class DueTurns {
   @Nullable Due renew(Hash id) {
     cut.count(LOOK_TICKS);
     seen.add(id);
-    Deployed service = passed.contains(id) ? null : cut.services.catalog.find(id);
+    boolean mayBeDue = !passed.contains(id) && cut.services.catalog.turnMsOf(id) <= cut.timeMs + 1;
+    Deployed service = mayBeDue ? cut.services.catalog.find(id) : null;
     Due due = service == null || service.hasLeftItsLine(cut.timeMs) ? null : nextOf(service);
     if (due != null && due.placeMs() > cut.timeMs) {
       due = null;
@@ -124,7 +125,7 @@ final class DueTurns {
    * Absent unless the service has code to run whose time has come, and that has not been put off.
    */
   @Nullable Due nextOf(Deployed service) {
-    if (Agenda.turnMsOf(service) > cut.timeMs + 1 || service.isWindingUp()) {
+    if (Agenda.turnMsOf(service.state()) > cut.timeMs + 1 || service.isWindingUp()) {
       return null;
     }
     long dueMs = service.placeMs();
