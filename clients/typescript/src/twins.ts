@@ -52,12 +52,20 @@ export class Twins {
   }
 }
 
+interface Place {
+  readonly cursor: string;
+  /** The height of the newest receipt that its search has read. */
+  readonly top: number;
+}
+
 /** What one purse's history holds, from a time on. */
 class Book {
   readonly #byBareId = new Map<Hash, Set<Hash>>();
   /** Those of the receipts whose intents no validator keeps. */
   readonly #unreadPrograms = new Set<Hash>();
   #readHeight = 0;
+  /** Where a search ran out of time. The next goes on from there. */
+  #unfinished: Place | undefined;
   #last = Promise.resolve();
   #hasLastBegun = true;
 
@@ -86,8 +94,15 @@ class Book {
   async #search(): Promise<void> {
     this.#hasLastBegun = true;
     const untilMs = performance.now() + this.patienceMs;
-    let [cursor, limit, top] = ["", FIRST_PAGE, this.#readHeight];
+    const rest = this.#unfinished;
+    this.#unfinished = undefined;
+    if (rest) await this.#read(rest, untilMs);
+    await this.#read({ cursor: "", top: this.#readHeight }, untilMs);
+  }
+
+  async #read({ cursor, top }: Place, untilMs: number): Promise<void> {
     for (;;) {
+      const limit = cursor === "" ? FIRST_PAGE : LATER_PAGE;
       const page = await this.client.history(this.payer, { cursor, limit });
       const news = page.items
         .map(({ receipt }) => receipt)
@@ -98,9 +113,11 @@ class Book {
       if (!page.more && page.retainedFromHeight > 1 && Date.now() - this.fromMs > KEPT_MS)
         throw failure("pruned", "its payer's history is not kept back to its window's start");
       if (!page.more) break;
-      if (performance.now() > untilMs)
-        throw failure("unknown", "its payer's history could not be searched in time");
-      [cursor, limit] = [page.cursor, LATER_PAGE];
+      cursor = page.cursor;
+      if (performance.now() > untilMs) {
+        this.#unfinished = { cursor, top };
+        throw failure("unknown", "its payer's history is still being searched. Submit it again");
+      }
     }
     this.#readHeight = top;
   }

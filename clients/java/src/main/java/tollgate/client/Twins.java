@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.protocol.Deployment;
@@ -81,6 +82,9 @@ final class Twins {
     return new ApiException(new Problem(code, "it was not sent, since " + why));
   }
 
+  /** {@code top} is the height of the newest receipt that its search has read. */
+  private record Place(String cursor, long top) {}
+
   /** What one purse's history holds, from a time on. */
   private final class Book {
     final long fromMs;
@@ -91,6 +95,10 @@ final class Twins {
     private final Set<Hash> unreadPrograms = new HashSet<>();
 
     private long readHeight;
+
+    /** Where a search ran out of time. The next goes on from there. */
+    private @Nullable Place unfinished;
+
     private CompletableFuture<?> last = completedFuture(true);
     private boolean hasLastBegun = true;
 
@@ -122,20 +130,22 @@ final class Twins {
       hasLastBegun = true;
       long untilNanos =
           System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(client.options().patienceMs());
-      return read("", FIRST_PAGE, readHeight, untilNanos).thenAccept(this::reach);
+      Place rest = unfinished;
+      unfinished = null;
+      return (rest == null ? completedFuture(true) : read(rest, untilNanos))
+          .thenCompose(_ -> read(new Place("", 0), untilNanos));
     }
 
-    private synchronized void reach(long height) {
+    private synchronized boolean reach(long height) {
       readHeight = Math.max(readHeight, height);
+      return true;
     }
 
-    /** Gives the height of the newest receipt above {@code floor}. */
-    private CompletableFuture<Long> read(String cursor, int limit, long floor, long untilNanos) {
-      if (System.nanoTime() - untilNanos > 0) {
-        throw failure(ErrorCode.UNKNOWN, "its payer's history could not be searched in time");
-      }
+    /** Reads back to the receipts that earlier searches have read. */
+    private synchronized CompletableFuture<Boolean> read(Place from, long untilNanos) {
+      long floor = readHeight;
       return client
-          .history(payer, cursor, limit)
+          .history(payer, from.cursor(), from.cursor().isEmpty() ? FIRST_PAGE : History.ITEMS_MAX)
           .thenCompose(
               page -> {
                 List<Receipt> news =
@@ -143,15 +153,23 @@ final class Twins {
                         .map(it -> it.receipt().receipt())
                         .takeWhile(it -> it.height() > floor && it.timeMs() >= fromMs)
                         .toList();
-                long top = news.isEmpty() ? floor : news.getFirst().height();
+                long top = Math.max(from.top(), news.isEmpty() ? 0 : news.getFirst().height());
                 return enter(news)
                     .thenCompose(
                         _ ->
                             news.size() < page.items().size() || isLast(page)
-                                ? completedFuture(top)
-                                : read(page.cursor(), History.ITEMS_MAX, floor, untilNanos))
-                    .thenApply(it -> Math.max(top, it));
+                                ? completedFuture(reach(top))
+                                : goOn(new Place(page.cursor(), top), untilNanos));
               });
+    }
+
+    private synchronized CompletableFuture<Boolean> goOn(Place next, long untilNanos) {
+      if (System.nanoTime() - untilNanos > 0) {
+        unfinished = next;
+        throw failure(
+            ErrorCode.UNKNOWN, "its payer's history is still being searched. Submit it again");
+      }
+      return read(next, untilNanos);
     }
 
     private boolean isLast(History page) {

@@ -1,0 +1,35 @@
+// The search for a payment that other keys have signed already.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Client } from "../src/client.js";
+import { type Network, payment, Purse, SigningKey } from "../src/index.js";
+import { Twins } from "../src/twins.js";
+
+const PAGES = 4;
+
+test("a search that runs out of time goes on at the next try", async () => {
+  const signer = SigningKey.development(0);
+  const network = { networkId: "00".repeat(32), epoch: 0 } as unknown as Network;
+  const invoice = payment(network, {
+    signers: [signer],
+    to: Purse.of(signer),
+    amount: 1n,
+    reference: "INV-1",
+  });
+  const asked: string[] = [];
+  const history = async (_: string, { cursor }: { cursor: string }) => {
+    asked.push(cursor);
+    await sleep(2);
+    const page = Number(cursor);
+    const receipt = { height: 100 - page, timeMs: Infinity, status: "refused" };
+    return { items: [{ receipt }], cursor: String(page + 1), more: page + 1 < PAGES };
+  };
+  const twins = new Twins({ history } as unknown as Client, 0);
+
+  for (let tries = 1; tries < PAGES; tries++)
+    assert.equal((await twins.fateOf(invoice))?.kind, "unknown");
+
+  assert.equal(await twins.fateOf(invoice), undefined);
+  assert.deepEqual(asked, ["", "1", "2", "3", ""]);
+});
