@@ -3,9 +3,11 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,14 +42,15 @@ final class Recoveries {
     @Option(
         names = "--threshold",
         paramLabel = "N",
-        description = "How many must agree. Default: more than half.")
+        description = "How many must agree. Default: as many as now, and more than half.")
     int threshold = -1;
 
     @Option(
         names = "--delay",
         paramLabel = "DURATION",
-        description = "How long the owners have to cancel a recovery. At least 1h. Default: 7d.")
-    String delay = "7d";
+        description =
+            "How long the owners have to cancel a recovery. At least 1h. Default: as now, or 7d.")
+    @Nullable String delay;
 
     @Option(names = "--none", description = "Dismiss them all.")
     boolean dismisses;
@@ -61,10 +64,18 @@ final class Recoveries {
         throw Failure.usage(
             "a guardian does not sign this, so a slip in hexadecimal would go unseen. Give its tgpub1…, or add --accept-hex");
       }
+      int needed = present.guardians().map(Guardians::threshold).orElse(1);
+      if (threshold < 0 && !dismisses && needed > guardians.size()) {
+        throw Failure.usage(
+            "%d guardians must agree now, and fewer are named. Say how many must then, with --threshold"
+                .formatted(needed));
+      }
       return present.guardedBy(
-          threshold < 0 ? guardians.size() / 2 + 1 : threshold,
+          threshold < 0 ? Math.max(needed, guardians.size() / 2 + 1) : threshold,
           References.publicKeys(guardians),
-          Validity.lengthMs("--delay", delay));
+          delay == null
+              ? present.guardians().map(Guardians::delayMs).orElse(Duration.ofDays(7).toMillis())
+              : Validity.lengthMs("--delay", delay));
     }
   }
 

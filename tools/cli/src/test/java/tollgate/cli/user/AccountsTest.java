@@ -103,6 +103,34 @@ class AccountsTest {
   }
 
   @Test
+  void replacingAGuardianKeepsTheirThresholdAndDelay() throws IOException {
+    String appoint = "account guardians --from dev:190 --guardian dev:191 --guardian dev:192";
+    must(appoint + " --guardian dev:193 --threshold 3 --delay 30d");
+    desk.awaitLaggards();
+
+    assertThat(desk.run(appoint).err()).contains("3 guardians must agree now");
+    must(appoint + " --guardian dev:194");
+    desk.awaitLaggards();
+
+    must("account show dev:190 --key dev:190 --save appointed.account");
+    var guardians = AccountFile.ownersIn(folder.resolve("appointed.account")).guardians();
+    assertThat(guardians.orElseThrow().threshold()).isEqualTo(3);
+    assertThat(guardians.orElseThrow().delayMs()).isEqualTo(30 * 86_400_000L);
+  }
+
+  @Test
+  void whatARemovedOwnerHasSignedIsRefusedByValidators() throws IOException {
+    must(
+        "account owners --from dev:195 --owner dev:196 --owner dev:197 --threshold 2 --save pair.account");
+    desk.awaitLaggards();
+    must("transfer 1 --to dev:1 --from pair.account --out early.json");
+    must("account owners --from pair.account --owner dev:196 --owner dev:198 --save pair2.account");
+    desk.awaitLaggards();
+
+    assertThat(desk.run("submit early.json --json").out()).contains("not-authorized");
+  }
+
+  @Test
   void aP256KeyPaysAndOwns() throws IOException {
     must("key new card.key --kind p256");
     must("transfer 500 --from dev:40 --to card.key");

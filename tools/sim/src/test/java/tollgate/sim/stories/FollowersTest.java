@@ -174,14 +174,15 @@ class FollowersTest {
     assertHasAllSaved(follower);
   }
 
-  @Test
-  void oneFollowsASwitchOfRules() {
-    Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void oneFollowsASwitchOfRules(int first) {
+    Rulebook both = new Rulebook(Rulebook.from(first, Tariff.DEVELOPMENT).versions().subList(0, 4));
     Rig old = new Rig(38, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
     Settings upgraded = Rig.SETTINGS.withRulebook(both);
     Follower follower = new Follower(old.cluster, 8, old.cluster.members(), upgraded, true);
     old.payFor(2);
-    assertThat(follower.validator().status().rules().inForce()).isEqualTo(6);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(first);
 
     old.cluster.members().forEach(member -> member.install(upgraded));
     old.members().forEach(old::awaitReady);
