@@ -166,7 +166,7 @@ export class Deployment {
 
   /** Whether it may have been built before, and signed by other keys. Its bytes do not say so. */
   get mayHaveTwin(): boolean {
-    return this.origin === "repeatable" && this.intent.approvers !== undefined;
+    return this.origin === "repeatable";
   }
 
   get #isOwn(): boolean {

@@ -3,6 +3,7 @@ import type { Client, Fate } from "./client.js";
 import type { Hash } from "./codec.js";
 import { bareIdOf, type Deployment } from "./deployment.js";
 import { ApiError } from "./problem.js";
+import { Purse } from "./purse.js";
 import { isFinal, type Receipt } from "./receipt.js";
 
 const PAYERS_MAX = 256;
@@ -12,7 +13,7 @@ const KEPT_MS = 60 * 60_000;
 /** A book is begun afresh as windows move on, so that it does not grow for ever. */
 const BOOK_MS = 10 * 60_000;
 
-type Reader = Pick<Client, "history" | "particulars" | "receipt">;
+type Reader = Pick<Client, "history" | "owners" | "particulars" | "receipt">;
 
 /** Finds such a twin in the payer's history, back to the start of the window. It reads each receipt once. */
 export class Twins {
@@ -26,6 +27,7 @@ export class Twins {
   /** Absent if it has no twin, and may be sent. */
   async fateOf(deployment: Deployment): Promise<Fate | undefined> {
     try {
+      if (!(await this.#hasOtherKeys(deployment))) return undefined;
       const book = this.#bookOf(deployment);
       await book.current();
       for (const id of book.twinsOf(deployment)) {
@@ -38,6 +40,14 @@ export class Twins {
     } catch (thrown) {
       return { kind: "unknown", problem: ApiError.of(thrown, "a validator") };
     }
+  }
+
+  /** An account's first key signs as any plain key does, so only the ledger can tell. */
+  async #hasOtherKeys({ intent }: Deployment): Promise<boolean> {
+    if (intent.approvers !== undefined) return true;
+    for (const signer of intent.signers)
+      if ((await this.client.owners(Purse.of({ publicKey: signer }).address)).owners) return true;
+    return false;
   }
 
   #bookOf({ intent: { purses, fromMs } }: Deployment): Book {

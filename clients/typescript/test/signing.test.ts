@@ -433,3 +433,16 @@ test("a payment that is built again pays once, whichever keys sign it", async ()
     );
   }
 });
+
+test("so does one that the account's first key builds again", async () => {
+  const key = SigningKey.development(187);
+  const first = Account.first(key);
+  const firm = first.withOwners([key, cy], 1);
+  await net.reach((await net.submit(replaceOwners(net.network, first, firm))).height);
+  const window = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 500_000 };
+  const build = (signer: Account | SigningKey) =>
+    transfer.call(net.network, { ...payment, signers: [signer], window, nonce: 1n });
+  const paid = await net.submit(build(new Account(firm.owners, [cy])));
+  await net.reach(paid.height);
+  assert.equal((await net.submit(build(key))).id, paid.id);
+});

@@ -25,7 +25,8 @@ test("a search that runs out of time goes on at the next try", async () => {
     const receipt = { height: 100 - page, timeMs: Infinity, status: "refused" };
     return { items: [{ receipt }], cursor: String(page + 1), more: page + 1 < PAGES };
   };
-  const twins = new Twins({ history } as unknown as Client, 0);
+  const owners = () => Promise.resolve({ owners: {} });
+  const twins = new Twins({ history, owners } as unknown as Client, 0);
 
   for (let tries = 1; tries < PAGES; tries++)
     assert.equal((await twins.fateOf(invoice))?.kind, "unknown");

@@ -148,7 +148,7 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
     List<Integer> order = dispatch.withFollowers(checked(preference));
-    if (!deployment.isRepeatable() || !deployment.intent().concernsOwners()) {
+    if (!deployment.isRepeatable()) {
       return deliver(deployment, order);
     }
     return twins

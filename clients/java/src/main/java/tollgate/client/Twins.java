@@ -14,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
+import tollgate.crypto.PublicKey;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Owners;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
@@ -42,10 +45,29 @@ final class Twins {
 
   /** Empty if it has no twin, and may be sent. The future never fails. */
   CompletableFuture<Optional<Fate>> fateOf(Deployment deployment) {
-    Book book = bookOf(deployment);
-    return book.current()
-        .thenCompose(_ -> fateAmong(book.twinsOf(deployment)))
+    return hasOtherKeys(deployment.intent())
+        .thenCompose(it -> it ? search(deployment) : fateAmong(List.of()))
         .exceptionally(thrown -> Optional.of(new Fate.Unknown(ApiException.problemOf(thrown))));
+  }
+
+  /** An account's first key signs as any plain key does, so only the ledger can tell. */
+  private CompletableFuture<Boolean> hasOtherKeys(Intent intent) {
+    CompletableFuture<Boolean> any = completedFuture(intent.concernsOwners());
+    for (PublicKey signer : intent.signers()) {
+      Hash account = Owners.first(signer).address();
+      any =
+          any.thenCompose(
+              found ->
+                  found
+                      ? completedFuture(true)
+                      : client.owners(account, 0).thenApply(it -> it.owners().isPresent()));
+    }
+    return any;
+  }
+
+  private CompletableFuture<Optional<Fate>> search(Deployment deployment) {
+    Book book = bookOf(deployment);
+    return book.current().thenCompose(_ -> fateAmong(book.twinsOf(deployment)));
   }
 
   /** A book is begun afresh as windows move on, so that it does not grow for ever. */

@@ -571,6 +571,26 @@ class AccountsTest {
     assertThat(lives.getLast()).doesNotHaveDuplicates().isEqualTo(lives.getFirst());
   }
 
+  @Test
+  void soDoesOneThatTheAccountsFirstKeyBuildsAgain() throws IOException {
+    settled("account allow dev:189 --from dev:188 --daily 9000 --payee any");
+    Window window = Window.starting(System.currentTimeMillis(), 500_000);
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Signatory bot = Signatory.limited(ownersOf(188, client), DevelopmentPurses.key(189));
+      Fate first = client.submit(invoice(client, bot, window, 1)).join().fate();
+      desk.awaitLaggards();
+      Deployment again =
+          Payment.draft(client.network().domain(), address(1), 6, Movements.TOKEN, "INV-1")
+              .signedBy(DevelopmentPurses.key(188))
+              .window(window)
+              .nonce(1)
+              .build();
+
+      assertThat(((Fate.Final) client.submit(again).join().fate()).receipt())
+          .isEqualTo(((Fate.Final) first).receipt());
+    }
+  }
+
   /** Bytes do not say that their nonce was chosen, so the client does not look for a twin. */
   @Test
   @ExpectedToFail(value = "journal/bugs/twins-both-run.md", withExceptions = AssertionError.class)
