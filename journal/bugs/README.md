@@ -25,7 +25,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
 | [The compiler passes a price that is skipped in a timer, or whose change it cannot follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) and `norOneWhoseChangeGoesToTheCallerUnderAnotherName` are expected to fail |
 | [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | none | [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail |
+| [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`WipedCutsTest.aWipedValidatorFetchesTheCutsOfItsReceipts`](../../tools/sim/src/test/java/tollgate/sim/stories/WipedCutsTest.java) |
 | [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
+| [On a slow disk, the wait for one leap to be saved causes more leaps](slow-save-causes-another-leap.md) | none | [`SlowLandingTest.theWaitForOneLeapToBeSavedIsNoReasonForAnother`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLandingTest.java) |
 | [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A stranger who listens on an open name can have others' calls on it refused](squatter-has-calls-refused.md) | none | [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail |
 | [The targets for waits and rates are missed](targets-are-missed.md) | none | none. Speed is shown by benchmarks, and [the manual](../../docs/performance.md#repeating-them) says how to repeat them |
@@ -121,6 +123,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [`name` said that another could take an ended service's label](name-says-another-can-take-the-label.md) | `name-says-another-can-take-the-label` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [When the last validator stops, the critical alert clears](no-critical-alert-when-all-are-down.md) | `no-critical-alert-when-all-are-down` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
 | [One start of an earlier release deleted confirmed receipts](old-release-eats-new-history.md) | `operator/old-release-eats-new-history` | [`DataFolderTest.aFolderThatAReleaseHasWrittenInIsClosedToThoseBeforeIt`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [One bit in the list of a sealed file lost all of its cuts](one-bit-in-a-sealed-file-loses-all-its-cuts.md) | `one-bit-in-a-sealed-file-loses-all-its-cuts` | [`CutLogFaultsTest.oneBitInTheListOfASealedFileCostsAVoterNoCut`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
 | [Behind a proxy, one client's bad requests end the others' streams](one-clients-bad-requests-end-all-streams.md) | `one-clients-bad-requests-end-all-streams` | [`MultiplexerTest.noNumberOfBadRequestsEndsAnotherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [One old balance took the last payments out of a day's statement](one-follower-cuts-a-statement-short.md) | `one-follower-cuts-a-statement-short` | [`PaymentReportsTest.anOldBalanceDoesNotShortenAPeriodThatIsOver`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [Any one liar in a crew silences it](one-liar-silences-its-crew.md) | none | [`CrewsTest.norDoThoseThatAtOnceTellTheirCrewsToStandDown`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
@@ -861,6 +864,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Plain code read large cells through a view, for no ticks](views-read-cells-for-nothing.md) | `plain/view-reads-of-a-big-cell-stall-all` | [`ServiceWorkTest.plainCodeIsChargedForTheCellsThatAViewReads`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | [`BackfillTest.aNamedSourceIsWaitedForUntilItAnswers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [A validator with `archive` never fetched the cuts that it skipped, and its status hid the gap](voting-archive-never-fetches-skipped-cuts.md) | `voting-archive-never-fetches-skipped-cuts` | [`VotingArchiveTest.oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [An archive that started as a member, on an empty disk, kept no deployments](voting-archive-starts-without-cuts.md) | none | [`VotingArchiveTest.soDoesOneThatVotesFromAnEmptyDisk`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |

@@ -104,6 +104,19 @@ final class CutFile implements AutoCloseable {
     return true;
   }
 
+  /** Gives a sealed file a new list, as far as it is whole. Returns false if it begins badly. */
+  static boolean sealAgain(Disk disk, long firstHeight) {
+    String name = NAMES.of(firstHeight);
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
+      if (chunkAt(file, 0).isEmpty()) {
+        return false;
+      }
+    }
+    disk.rename(name, name + FramedFile.UNSEALED);
+    disk.syncNames();
+    return salvage(disk, firstHeight, /* precious= */ false);
+  }
+
   /**
    * Offers each whole chunk of a damaged file. Returns whether all were whole, and were taken.
    *

@@ -132,6 +132,13 @@ final class CutLog {
   /** Looks at some more files, for gaps and for what fills them. */
   void survey() {
     open();
+    findGaps();
+    if (!gaps.isEmpty() || damaged.hasUnread()) {
+      rescueOn();
+    }
+  }
+
+  private void findGaps() {
     for (int i = 0; i < SURVEY_FILES && surveyedHeight < newestFirstHeight; i++) {
       long from = surveyedHeight;
       long end = firstHeights.contains(from) ? endOf(from) : from;
@@ -142,15 +149,18 @@ final class CutLog {
         turnIntoGap(from);
       }
     }
-    if (!gaps.isEmpty() || damaged.hasUnread()) {
-      rescueOn();
-    }
   }
 
-  /** For an archive that makes no survey: takes what is whole in the files that were set aside. */
+  /**
+   * For an archive that makes no survey: takes what is whole in the files that were set aside. Only
+   * a known gap takes a cut, so with many files this needs several calls.
+   */
   void rescueAll() {
     open();
-    while (damaged.hasUnread()) {
+    if (damaged.hasUnread()) {
+      findGaps();
+    }
+    while (damaged.hasUnread() && surveyedHeight >= newestFirstHeight) {
       rescueOn();
     }
   }
@@ -323,7 +333,7 @@ final class CutLog {
           return read.apply(writer.file);
         }
       }
-      try (CutFile file = CutFile.openSealed(disk, first)) {
+      try (CutFile file = openSealed(first)) {
         return read.apply(file);
       }
     } catch (MalformedException damage) {
@@ -332,6 +342,18 @@ final class CutLog {
         turnIntoGap(first);
       }
       return Optional.empty();
+    }
+  }
+
+  private CutFile openSealed(long first) {
+    try {
+      return CutFile.openSealed(disk, first);
+    } catch (MalformedException damage) {
+      if (isArchive || !CutFile.sealAgain(disk, first)) {
+        throw damage;
+      }
+      LOG.log(WARNING, CutFile.NAMES.of(first) + " is damaged, and its list of cuts is made anew");
+      return CutFile.openSealed(disk, first);
     }
   }
 

@@ -53,7 +53,7 @@ public final class KeptCuts {
   private final Notes lastRun;
 
   private final RandomGenerator random;
-  private final AtomicBoolean hasSkipped = new AtomicBoolean();
+  private final AtomicBoolean hasGapsToShow = new AtomicBoolean();
 
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
@@ -136,7 +136,7 @@ public final class KeptCuts {
    * Has a voter with no sources fetch the cuts that it skips from others, until this epoch ends.
    */
   public void fillSkippedFrom(Host host, Colleagues others, Committee committee) {
-    if (votersFiller.isEmpty() && !isArchive) {
+    if (votersFiller.isEmpty() && !keepsAll) {
       Host reaching = new Host(host.loop(), others, host.disk(), host.random());
       others.deliverTo(beginFilling(reaching, others.count(), committee));
     }
@@ -169,7 +169,7 @@ public final class KeptCuts {
           },
           () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
-    if (!keepsAll && now >= lookMicros && (hasSkipped.getAndSet(false) || !gaps().isEmpty())) {
+    if (!keepsAll && now >= lookMicros && (hasGapsToShow.getAndSet(false) || !gaps().isEmpty())) {
       lookMicros = Long.MAX_VALUE;
       change(() -> {}, () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
@@ -303,6 +303,7 @@ public final class KeptCuts {
   long trim(long lowHeight) {
     if (isArchive) {
       log.rescueAll();
+      hasGapsToShow.compareAndSet(false, !log.lacks().gaps().isEmpty());
     } else {
       log.pruneBelow(lowHeight);
     }
@@ -328,7 +329,7 @@ public final class KeptCuts {
       disk.syncNames();
     }
     if (log.appendOwn(fromHeight, cuts)) {
-      hasSkipped.set(true);
+      hasGapsToShow.set(true);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
@@ -48,6 +49,32 @@ class CutLogFaultsTest extends StoreFaults {
       withExceptions = AssertionError.class)
   void andThatChunkIsAGapToBeFilled() {
     assertThat(afterOneBadBit(false).lacks().gaps()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 20", "true, 1", "true, 20"})
+  void oneBitInTheListOfASealedFileCostsAVoterNoCut(boolean isArchive, int bytesFromTheEnd) {
+    MemoryDisk disk = new MemoryDisk();
+    for (int from = 1; from < 100; from += 50) {
+      CutLog run = new CutLog(disk, isArchive, _ -> false);
+      for (int height = from; height < from + 50; height += 10) {
+        run.append(height, all.subList(height, height + 10));
+        run.sync();
+      }
+    }
+    String name = CutFile.NAMES.of(1);
+    try (Disk.File file = disk.open(name)) {
+      disk.corrupt(name, (int) file.size() - bytesFromTheEnd);
+    }
+
+    for (int start = 0; start < 2; start++) {
+      CutLog log = new CutLog(disk, isArchive, _ -> false);
+      log.read(1, 1);
+      log.rescueAll();
+      for (int height = 1; height <= 100; height++) {
+        assertThat(log.read(height, height)).containsExactly(all.get(height));
+      }
+    }
   }
 
   private CutLog afterOneBadBit(boolean isArchive) {

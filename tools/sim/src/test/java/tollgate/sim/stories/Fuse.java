@@ -21,6 +21,7 @@ final class Fuse {
 
   private final Executor stopper;
   private long writesLeft = Long.MAX_VALUE;
+  private long syncs;
 
   /** A machine that is to run on must finish its task, so {@code stopper} may put the stop off. */
   Fuse(Executor stopper) {
@@ -44,12 +45,20 @@ final class Fuse {
     }
   }
 
+  /** How many of the writes since the last call were syncs. */
+  long takeSyncs() {
+    long taken = syncs;
+    syncs = 0;
+    return taken;
+  }
+
   private <T> T around(Class<T> type, T real) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, method, arguments) -> {
+              syncs += method.getName().startsWith("sync") ? 1 : 0;
               if (WRITES.contains(method.getName()) && writesLeft-- == 0) {
                 stopper.execute(
                     () -> {

@@ -90,6 +90,18 @@ class VotingArchiveTest {
   }
 
   @Test
+  void oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem() {
+    Machine away = rig.at(3);
+    rig.world.runFor(10 * SECOND);
+    away.loop().kill();
+    rig.world.runFor(20 * SECOND);
+    away.start();
+
+    rig.await("it shows a gap", () -> !away.validator().status().cutGaps().isEmpty());
+    rig.await("it fills that", () -> away.validator().status().cutGaps().isEmpty());
+  }
+
+  @Test
   void aStopOfAllJustAfterAHandoverDoesNotAgeTheEndedEpochsCuts() {
     rig.propose(0, rig.change(List.of(0, 1, 3, 2)));
     rig.awaitEpoch(1);
