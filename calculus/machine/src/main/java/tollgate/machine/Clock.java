@@ -43,6 +43,11 @@ public final class Clock {
     return firstSerial;
   }
 
+  /** Whether going on to a time would pass a timer that has yet to fire. */
+  boolean hasTimerBefore(long timeMs) {
+    return timeMs > nowMs && state.space().timetable().nextDueMs().orElse(Long.MAX_VALUE) <= timeMs;
+  }
+
   void advanceTo(long timeMs) {
     if (timeMs > nowMs) {
       nowMs = timeMs;

@@ -212,6 +212,9 @@ public final class Machine {
   /**
    * Finds out what calls would keep as a cut's first, one after the other. It stops after one that
    * fails or goes on, and once they have taken so many ticks. A cut may ask until it is opened.
+   *
+   * @param heedsTimers whether it also stops before one that a timer should precede, even the
+   *     first. A trial fires none, so that one must wait until a cut has brought the clock to it
    */
   public List<WayOut.Trial> tryOut(
       long height,
@@ -219,6 +222,7 @@ public final class Machine {
       List<Accepted> calls,
       long freeUnits,
       long ticksMax,
+      boolean heedsTimers,
       Purses purses) {
     long ticks = state.ticks();
     state.begin();
@@ -230,6 +234,9 @@ public final class Machine {
       long unitsLeft = freeUnits;
       long ticksLeft = ticksMax;
       for (Accepted call : calls) {
+        if (heedsTimers && cut.clock().hasTimerBefore(Launcher.timeOf(call, cut))) {
+          break;
+        }
         WayOut.Trial trial = new WayOut(call, unitsLeft).run(cut, scheduler, budget);
         trials.add(trial);
         unitsLeft -= trial.units();

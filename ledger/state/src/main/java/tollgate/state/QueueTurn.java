@@ -21,7 +21,8 @@ import tollgate.protocol.Intent;
 
 /**
  * The part of the {@link FinalQueue} that one cut judges, in the {@link QueueOrder}. The very first
- * is taken whatever it weighs.
+ * is taken whatever it weighs. From rules 9, calls that need no further program may have half of
+ * the turn, whatever the programs before them weigh.
  */
 final class QueueTurn {
   /** A cut runs few heavy calls, so it would read more of their arguments only to put them back. */
@@ -35,8 +36,13 @@ final class QueueTurn {
   private final int weightMax;
   private final long lightTicks;
   private final Machine machine;
+  private final int sureWeight;
   private int vacancies;
   private long weight;
+
+  /** The part of the weight that is not programs. */
+  private long callsWeight;
+
   private long heavyBytes;
 
   /** It has half of the cut, and what the cut's own entries leave of the rest. */
@@ -46,6 +52,7 @@ final class QueueTurn {
     this.pricing = pricing;
     this.lightTicks = books.limits().size().lightTicks();
     this.weightMax = Math.max(whole / 2, whole - 2 * cut.entryCount());
+    this.sureWeight = books.has(Clock.KEEPS_ORDER) ? weightMax / 2 : 0;
     this.machine = books.machine();
     this.vacancies = machine.vacancies();
     if (!books.has(Clock.KEEPS_ORDER)) {
@@ -98,14 +105,17 @@ final class QueueTurn {
     Intent intent = queue.intentAt(place);
     VerifiedProgram program = loaded.computeIfAbsent(place.program(), queue::program);
     List<Wanted> imports = Wanted.allOf(intent.imports());
-    long more = Intake.weigh(intent, program) + weighIfNew(ProgramSize.of(program));
+    int own = Intake.weigh(intent, program);
+    long more = own + weighIfNew(ProgramSize.of(program));
     for (Wanted wanted : imports) {
       more += pricing.imports().programBehind(wanted.key()).map(this::weighIfNew).orElse(0L);
     }
-    if (!candidates.isEmpty() && weight + more > weightMax) {
+    boolean isSure = more == own && callsWeight + own <= sureWeight;
+    if (!candidates.isEmpty() && !isSure && weight + more > weightMax) {
       return false;
     }
     weight += more;
+    callsWeight += own;
     Call call = Call.of(intent, program).orThrow();
     Candidate.Wait wait =
         new Candidate.Wait(0, place.arrival().timeMs(), true, place.arrival().lane());

@@ -161,7 +161,7 @@ final class Reservations {
     List<WayOut> passed = new ArrayList<>();
     while (passed.size() < calls.size() && ticks < TRIAL_TICKS_MAX) {
       passed.clear();
-      List<WayOut.Trial> trials = trialsOf(calls, direct.unitsLeft());
+      List<WayOut.Trial> trials = trialsOf(calls, direct.unitsLeft(), true);
       for (WayOut.Trial trial : trials) {
         if (trial.verdict() == WayOut.Verdict.FITS) {
           passed.add(new WayOut(calls.get(passed.size()), trial.units()));
@@ -202,12 +202,15 @@ final class Reservations {
   }
 
   private WayOut.Trial trialOf(WayOut call) {
-    return trialsOf(List.of(call.call()), call.freeUnits()).getFirst();
+    return trialsOf(List.of(call.call()), call.freeUnits(), false).getFirst();
   }
 
-  private List<WayOut.Trial> trialsOf(List<Accepted> calls, long freeUnits) {
+  private List<WayOut.Trial> trialsOf(List<Accepted> calls, long freeUnits, boolean heedsTimers) {
     List<WayOut.Trial> trials =
-        books.machine().tryOut(height, timeMs, calls, freeUnits, TRIAL_TICKS_MAX, direct.purses());
+        books
+            .machine()
+            .tryOut(
+                height, timeMs, calls, freeUnits, TRIAL_TICKS_MAX, heedsTimers, direct.purses());
     ticks += TRIAL_TICKS + trials.stream().mapToLong(WayOut.Trial::ticks).sum();
     return trials;
   }

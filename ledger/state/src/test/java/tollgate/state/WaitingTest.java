@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.CutLimits;
@@ -228,19 +230,7 @@ class WaitingTest {
     use(new Exchange(RULES, Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10)));
     Entry real = escrow("real", 1_000_000 + 30_000);
     Entry other = escrow("other", Long.MAX_VALUE / 4);
-    Published log =
-        story.deployPlain(
-            "log",
-            "new log, lines in { publish log | contract log(@s: String) = { if (s != \"\") { lines!(s) } else { for (_ <= lines) { Nil } } } }");
-    for (int bytes : new int[] {10_000, 1_000, 1}) {
-      String source = "param s: String\nimport log from \"log.rho\"\nlog!(s)";
-      Entry line;
-      do {
-        line = story.entry(7, source, List.of(new Data.Text("x".repeat(bytes))), log);
-        exchange.cut(line);
-        exchange.settle();
-      } while (exchange.fate(line).equals("EXECUTED"));
-    }
+    fillLedger();
     exchange.nowMs = 1_000_000 + 29_500;
 
     exchange.cutOf(List.of(many(800, _ -> confirm(3, other, "other"))));
@@ -251,6 +241,67 @@ class WaitingTest {
 
     assertThat(exchange.ledger.checkpoint().height() - height).as("cuts").isLessThan(40);
     assertThat(exchange.money(2)).isEqualTo(MONEY + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterCallOnTrialStaysBehindAnEarlierTimer(boolean isFirstRefused) {
+    use(new Exchange(RULES, Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10)));
+    Published vote =
+        story.deployPlain(
+            "vote",
+            """
+            new vote, state, closed, out(`rho:io:stdout`) in {
+              publish vote | state!(true, 0) | closed!() at 1032000 |
+              contract vote(@yes: Int) = {
+                for (@isOpen, @n <- state) {
+                  if (isOpen and yes > 0) { state!(true, n + 1) } else { state!(isOpen, n) }
+                }
+              } |
+              for (<- closed; @isOpen, @n <- state) { out!(n) | state!(false, n) }
+            }""");
+    String head = "import vote from \"vote.rho\"\n";
+    exchange.cut(
+        story.entry(1, head + "new go in { go!() at 1030000 | for (<- go) { vote!(1) } }", vote));
+    Published mill =
+        story.deploy(
+            "mill",
+            "ends never { method grind() { %s }\nmethod poke() { vote!(0) else abort \"over\" } }"
+                .formatted(CutSharesTest.HASHING),
+            vote);
+    Published log = fillLedger();
+    String idle = head + "vote!(0) | ".repeat(7) + "vote!(0)";
+    exchange.nowMs = 1_029_000;
+
+    exchange.cutOf(List.of(many(60, _ -> story.block(3, "mill.grind()", mill))));
+    Entry early = isFirstRefused ? logLine(log, 900) : story.entry(2, idle, vote);
+    exchange.cut(early);
+    exchange.nowMs = 1_031_000;
+    exchange.cut();
+    exchange.nowMs = 1_033_000;
+    Entry late = story.entry(2, idle, vote);
+    exchange.cut(late);
+    assertThat(exchange.isAnswered(early)).isFalse();
+    exchange.settle();
+    exchange.cut();
+
+    assertThat(exchange.fate(early)).isEqualTo(isFirstRefused ? "no-room" : "EXECUTED");
+    assertThat(exchange.fate(late)).isEqualTo("EXECUTED");
+    assertThat(exchange.receipts.stream().flatMap(it -> it.effects().output().stream()))
+        .containsExactly("1");
+  }
+
+  @Test
+  void queuedCallsOfOneVastImportShareACut() {
+    assertThat(cutsToPassFreeCalls(1)).isLessThan(25);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/free-calls-hold-any-service.md",
+      withExceptions = AssertionError.class)
+  void freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong() {
+    assertThat(cutsToPassFreeCalls(2)).isLessThan(25);
   }
 
   @Test
@@ -399,6 +450,57 @@ class WaitingTest {
         "lot",
         "ends by %d to owner { on start { endAt(now() + 5000) }\nmethod bid() { endAt(now() + 60000) } }"
             .formatted(latestMs));
+  }
+
+  private Published fillLedger() {
+    Published log =
+        story.deployPlain(
+            "log",
+            "new log, lines in { publish log | contract log(@s: String) = { if (s != \"\") { lines!(s) } else { for (_ <= lines) { Nil } } } }");
+    for (int bytes : new int[] {10_000, 1_000, 1}) {
+      Entry line;
+      do {
+        line = logLine(log, bytes);
+        exchange.cut(line);
+        exchange.settle();
+      } while (exchange.fate(line).equals("EXECUTED"));
+    }
+    return log;
+  }
+
+  private Entry logLine(Published log, int bytes) {
+    String source = "param s: String\nimport log from \"log.rho\"\nlog!(s)";
+    return story.entry(7, source, List.of(new Data.Text("x".repeat(bytes))), log);
+  }
+
+  /** Has 100 overdrawn calls import so many vast services in turn, and a victim's. */
+  private long cutsToPassFreeCalls(int vastServices) {
+    Published desk =
+        story.deploy("desk", "ends never { method pay(s: Stack) { deposit(s, owner) } }");
+    String members =
+        "ends never { method ping() { }\nview text(): String<20000> { return \"%s\" } }";
+    List<Published> vast =
+        IntStream.range(0, vastServices)
+            .mapToObj(i -> story.deploy("vast" + i, members.formatted(("" + i).repeat(20_000))))
+            .toList();
+    String call = "vast%d.ping()\ndesk.pay(draw(wallet, %d))";
+    List<Entry> calls =
+        many(
+            100,
+            i ->
+                story.block(
+                    1,
+                    call.formatted(i % vastServices, 2 * MONEY),
+                    desk,
+                    vast.get(i % vastServices)));
+    long height = exchange.cutOf(List.of(calls)).checkpoint().height();
+    Entry honest = story.block(2, "desk.pay(draw(wallet, 1))", desk);
+    exchange.cut(honest);
+    exchange.settle();
+
+    assertThat(calls).extracting(exchange::fate).containsOnly("short-of-funds");
+    assertThat(exchange.fate(honest)).isEqualTo("EXECUTED");
+    return exchange.ledger.checkpoint().height() - height;
   }
 
   private Entry escrow(String shipment, long deadlineMs) {
