@@ -41,10 +41,14 @@ An old `now()` is safe only if the code can learn nothing later. That is why a s
 Its first run found one difference: a plain timer for `now()` fired at the old time if the clock had stood still over a cut's end. The clock now stores its first serial.
 Next, a service's message and a plain call of the same time changed places. We blamed small first slices, which was wrong: a message that had been launched early was not served when the clock reached it. And the clock once stopped at a timer's due time, which was no cut's.
 
-Of 24 seeds, five then still differed. One had two services' timers due in the same millisecond, whose order was never promised, and the history now avoids that. In the others that we read, timers had later times than they should. Cuts had 400,000 ticks, and their share for timers seems too small to load the five services. That is the rule's stated end, so the test's cuts now have 1.6 million. It does show that the end is near: the mark is one for all services.
+Of 24 seeds, five then still differed. One had two services' timers due in the same millisecond, whose order was never promised, and the history now avoids that. In the others that we read, timers had later times than they should. Cuts had 400,000 ticks, and their share for timers seems too small to load the five services. That is the rule's stated end, so the test's tiny cuts were raised from 400,000 ticks to 1.6 million, after it had failed. At 400,000, timers still lose their times. It does show that the end is near: the mark is one for all services.
 Two seeds then differed by one cut: the log lacked the cut in which the queue had emptied.
+Of 40 seeds, 39 now agree. **Seed 40 still differs:** a service's message and a plain call of the same time change places, and the cause is unknown. CI runs seeds 1 to 4.
 
 Reading found one more. A queued call lost its place if its lines had grown, and so whenever an upgrade that adds an import was posted ahead of it. That upgrade is due after the call's time, so only an import that was unknown at its arrival counts now.
+
+A model tester then broke the rule three times: by [a posted upgrade](bugs/posted-upgrade-makes-timely-bids-late.md), by [a call on trial](bugs/late-call-on-trial-passes-a-timely-timer.md), and by [free calls that hold a line](bugs/free-calls-hold-any-service.md), which is still open.
+These held: 400 calls and a 50 ms timer behind a queue gave 954 events in order, payments took under 1 s beside 3,000 slow plain calls, and in a full ledger 20 votes that waited 13 s all counted. It did not try restarts, handovers, accounts or the switch from rules 8.
 
 ## Cost
 
@@ -65,3 +69,14 @@ Reading found one more. A queued call lost its place if its lines had grown, and
 | Six refusals share `no-room` | Let clients pass over unknown tags first |
 | An unfunded entry can be queued | Refuse one whose payer lacks its fuel. That alone does not help, since a program of no steps needs none |
 | A payment that is signed again by other keys has another id | Remember the id without approvers, seats and role, once accepted |
+
+## Leads
+
+The tester has these from reading. None has been shown or ruled out.
+
+- `CutStanding.hasEndedFor` ignores another service's waiting timer that will extend the end, so a bid may be refused as `import-retired` by a lot that goes on. Its one run stalled, for an unknown reason.
+- In a full ledger, a free trial that fails after four slices takes a whole cut's trials, and so may hold all plain contracts for free.
+- One call that imports both a flooded service and a victim passes the whole wait on to the victim.
+- An account's line drains one time a cut (`awaitsKeys`), so one change a cut may keep a backlog for good.
+- `putSlowestAside` counts 10 s spent in the queue as spent on timers, so a late call may pass a deadline at once.
+- `adoptQueue` gives the calls of rules 8 old times after services have seen later ones.
