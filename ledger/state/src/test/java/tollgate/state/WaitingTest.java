@@ -477,20 +477,23 @@ class WaitingTest {
   private long cutsToPassFreeCalls(int vastServices) {
     Published desk =
         story.deploy("desk", "ends never { method pay(s: Stack) { deposit(s, owner) } }");
-    String members =
-        "ends never { method ping() { }\nview text(): String<20000> { return \"%s\" } }";
     List<Published> vast =
         IntStream.range(0, vastServices)
-            .mapToObj(i -> story.deploy("vast" + i, members.formatted(("" + i).repeat(20_000))))
+            .mapToObj(
+                i ->
+                    story.deploy(
+                        "vast" + i,
+                        "ends never { method ping() { }\nview text(): String<20000> { return \"%s\" } }"
+                            .formatted(("" + i).repeat(20_000))))
             .toList();
-    String call = "vast%d.ping()\ndesk.pay(draw(wallet, %d))";
     List<Entry> calls =
         many(
             100,
             i ->
                 story.block(
                     1,
-                    call.formatted(i % vastServices, 2 * MONEY),
+                    "vast%d.ping()\ndesk.pay(draw(wallet, %d))"
+                        .formatted(i % vastServices, 2 * MONEY),
                     desk,
                     vast.get(i % vastServices)));
     long height = exchange.cutOf(List.of(calls)).checkpoint().height();
