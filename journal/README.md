@@ -138,6 +138,8 @@
 - [What testers tried on 0.7.0](trials-of-0.7.0.md)
 - [The simulator, and what it found](simulator.md)
 - [Random histories with every limit drawn from the seed](histories-at-the-limits.md)
+- [Growing a cut in each way, to find work that no meter counts](growing-a-cut.md)
+- [Upgrading from 0.8.0 under bursts and payouts](upgrading-to-0.9.0.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Faults on real processes](process-faults.md)
 - [Measuring the main job, and auditing the measurement](load-and-audit.md)

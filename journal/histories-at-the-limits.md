@@ -21,3 +21,5 @@ Each cut runs on four ledgers: one that stays open and answers dry runs, one tha
 **A wrong guess.** It first demanded that everything had ended after 3,000 empty cuts. Two seeds failed, with loops of 20,000 turns on starved budgets. It now has shorter loops, and fails if 60 cuts in a row give no receipt while something waits in a ledger with room.
 
 **Not drawn:** the sizes of caches of programs and rows, the table of programs, the size of a commit within a cut, and the ids that spill to disk. It has no real disk, no real handover, and no programs but those that the compilers write.
+
+**Runs.** 300 further seeds, of 34,426 cuts, took 130 s on seven busy cores, and found [one bug in rules 9](bugs/clock-is-lost-before-the-first-run.md). Millions of cuts have not been run.

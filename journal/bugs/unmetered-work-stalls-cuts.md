@@ -14,4 +14,4 @@ Each was work that depends on a program alone, and was done again for every use 
 | Eight calls that each set 900 timers | Each timer walked its whole `else`, twice | `OwedElse` finds the locals and steps of all places in one walk, also where they are nested |
 | 36 programs of 64 KB | A computed name was compared with the forms that are heard once for each send | Once for each definition |
 
-No result changes, so rules 8 have the fixes too.
+No result changes, so rules 8 have the fixes too. [The benchmark](../growing-a-cut.md) has the times.

@@ -30,6 +30,14 @@ class ExtremeHistoriesTest {
     assertThat(met).containsKeys("queue", "EXECUTED", "FAULTED", "FOLLOW_UP", "short-of-funds");
   }
 
+  /** Its first cuts queue plain calls and run none, so only the clock differs from the genesis. */
+  @Test
+  void aReopenedLedgerHasTheClockOfOneThatHasRunNothing() {
+    play(1102);
+
+    assertThat(failures).isEmpty();
+  }
+
   private void play(long seed) {
     try {
       new ExtremeHistory(seed, what -> met.merge(what, 1L, Long::sum)).play();

@@ -355,7 +355,8 @@ public final class State {
   public Map<Hash, @Nullable Written> finish(Counters next) {
     commit();
     byte[] record = tally.write(next.write(RecordType.COUNTERS.begin())).toArray();
-    boolean isAsAtGenesis = countersRecord == null && next.equals(Counters.GENESIS);
+    boolean isAsAtGenesis =
+        countersRecord == null && next.equals(Counters.GENESIS) && tally.clockMs == 0;
     if (!isAsAtGenesis && !Arrays.equals(record, countersRecord)) {
       records.put(COUNTERS_KEY, record, countersRecord == null);
       countersRecord = record;
