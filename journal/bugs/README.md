@@ -9,19 +9,25 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | Bug | Ids | Test |
 |---|---|---|
 | [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java). [`SquattersTest.noShopIsPaidWhoseOrderBounced`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) is expected to fail |
+| [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
+| [A liar's small calls of a program with many names make every payment wait](dear-calls-stall-honest-leaders.md) | `liars/dear-calls-stall-honest-leaders` | none yet. The simulator has a cost for signatures, and none for making a call |
 | [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail |
 | [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail |
 | [The explorer lists an enumeration as `String<24>`, and verifies nothing](explorer-shows-the-ledgers-types.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java), [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) are expected to fail |
+| [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) is expected to fail. [`WaitingTest.queuedCallsOfOneVastImportShareACut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) covers the part that is fixed |
+| [A stranger who fills the ledger stops other services' new rows](full-ledger-stops-new-rows.md) | none | [`NoRoomTest.aStrangerWhoFillsTheLedgerStopsNoOtherService`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A leader that keeps the queue full can keep out a large block for its term](full-queue-excuses-a-censor.md) | none | [`UnrunTest.aFullQueueExcusesNoCensorOfALargeBlock`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) is expected to fail |
 | [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts). [`HandoverListTest.aCommitteeOf300CanChangeDailyForTwelveYears`](../../network/schema/src/test/java/tollgate/schema/HandoverListTest.java) is expected to fail |
 | [Each ended service leaves a record for good](kept-labels-fill-the-ledger.md) | none | [`AfterTheEndTest.norDoLaterOnes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) is expected to fail |
 | [The libraries pay a contract that the command refuses to call](libraries-pay-a-flawed-contract.md) | none | [`FlawedCalleeTest.soNoPaymentToItIsSigned`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java) is expected to fail. TypeScript has no test, since nothing that it is given tells a sound pin from a flawed one |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
 | [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told |
+| [Five other refusals are tagged `no-room`](no-room-has-six-meanings.md) | none | [`NoRoomTest.aCeilingIsNotTakenForAFullLedger`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) |
 | [One flipped bit loses some of a validator's cuts for good](one-bit-loses-a-validators-cuts.md) | `one-bit-loses-a-validators-cuts` | [`CutLogFaultsTest.oneBitInAVotersOpenFileCostsOnlyItsChunk`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`CutLogFaultsTest.andThatChunkIsAGapToBeFilled`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
 | [A validator whose links lose its blocks ends a sound leader's term](one-word-ends-a-sound-term.md) | none | [`ObjectionsTest.oneWhoseLinksLoseItsBlocksEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
+| [A later payment can pass a queued call that needs the same money](payments-pass-queued-calls.md) | none | [`WaitingTest.aBidderCannotCallAQueuedBidOffByEmptyingItsPurse`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) is expected to fail |
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
 | [The compiler passes a price that is skipped in a timer, or whose change it cannot follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) and `norOneWhoseChangeGoesToTheCallerUnderAnotherName` are expected to fail |
 | [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | none | [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail |
@@ -35,10 +41,10 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.twoSplitsThatATestCovers`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
+| [A full ledger locks a safe that needs many votes, and ways out are not paid for](way-out-runs-out.md) | K10, `K10-full-ledger-locks-a-safe`, `unpaid-ways-out-fill-the-ledger` | [`FullLedgerTest.norOneThatNeedsSixVotes`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) is expected to fail |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
-| [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
@@ -95,12 +101,15 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [`account show` said that a revoked key signs for a second purse](account-show-names-a-revoked-key-for-a-second-purse.md) | `account-show-names-a-revoked-key-for-a-second-purse` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [An archive that sees a fork keeps the other branch's cuts](archive-keeps-the-other-branchs-cuts.md) | `archive-keeps-the-other-branchs-cuts` | [`ForkTest.anArchiveKeepsNoCutOfAnotherBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [The brake keeps a lying leader from being replaced](brake-shields-a-lying-leader.md) | none | [`BrakeTest`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) |
+| [A busy account's payment with a chosen nonce was never sent](busy-account-can-never-pay.md) | `money/busy-account-can-never-pay` | [`twins.test.ts`](../../clients/typescript/test/twins.test.ts). The Java library has the same change, and no test of it |
 | [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
 | [A follower of a follower calls heights of seconds ago pruned](chained-follower-calls-new-receipts-pruned.md) | `chained-follower-calls-new-receipts-pruned` | [`ChainedFollowersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChainedFollowersTest.java), [`DenialsTest.followersWaitForASourceThatSeeksUnlessTheyWaitInACircle`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java) |
+| [A reopened ledger lost the plain contracts' clock, if none had run yet](clock-is-lost-before-the-first-run.md) | none | [`ExtremeHistoriesTest.aReopenedLedgerHasTheClockOfOneThatHasRunNothing`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [A deadline beat the short call of a payer with many runs](deadline-beats-a-busy-payer.md) | none | [`WaitingTest.aDeadlineWaitsForTheCallOfABusyPayer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [One liar's dear blocks make payments wait under honest leaders](dear-blocks-stall-honest-leaders.md) | none | [`DearLanesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearLanesTest.java) |
 | [Doors turned a revocation away in a full ledger, or behind its own payer](doors-turn-away-a-revocation.md) | `full-ledger-turns-away-a-revocation`, K33 | [`WaitingTest.aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [The explorer misreported refusals, signers and values](explorer-misreports-signers-and-values.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
+| [A payment that an account's first key built again paid twice](first-key-pays-twice.md) | `money/first-key-pays-twice` | [`AccountsTest.soDoesOneThatTheAccountsFirstKeyBuildsAgain`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), and its twin in [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A `return` in a cell's first value left later cells blank](first-value-return-skips-cells.md) | `contracts/first-value-return-skips-cells` | [`HonestServicesTest.noFirstValueReturnsBeforeTheOthersAreSet`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `theAdviceForAFirstValueThatCanFailGivesSoundCode` |
 | [In a full ledger an escrow refunded the shipper although delivery was confirmed](full-ledger-turns-an-escrow.md) | `K3-full-ledger-turns-an-escrow`, K3 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A slip could name a guardian whom no one holds](guardian-in-hexadecimal.md) | `guardian-in-hexadecimal` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
@@ -108,6 +117,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [An honest upgrade's source was called false](honest-upgrade-called-false.md) | `contracts/honest-upgrade-called-false`, `user/upgrade-posts-code-that-call-then-refuses` | [`HonestServicesTest.anUpgradeOfAServiceWhoseTimerMayAbortHasATrueSource`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `soHasOneWhoseImportsFileGivesOtherCostsThanTheLedger` |
 | [A node below `minHeight` denies a confirmed deployment on the intent routes](intent-read-ignores-min-height.md) | `intent-read-ignores-min-height` | [`MinHeightTest`](../../network/api/src/test/java/tollgate/api/MinHeightTest.java) |
 | [A lane owed for a program that only others had queued](lane-owes-for-others-program.md) | none | [`WaitingTest.aLaneOwesForAProgramOnlyWhileItHasACallOfItQueued`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [In a full ledger, a later call fired a deadline ahead of an earlier timer](late-call-on-trial-passes-a-timely-timer.md) | `late-call-on-trial-passes-a-timely-timer` | [`WaitingTest.aLaterCallOnTrialStaysBehindAnEarlierTimer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A change of owners whose receipt was late left no account file](late-key-change-leaves-no-account-file.md) | `late-key-change-leaves-no-account-file` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A later payment hid a skipped price](later-payment-hides-a-skipped-price.md) | `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.noLaterPaymentHidesASkippedPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A thief's guardian outlived the replacement of a leaked key](leaked-keys-guardian-outlives-its-replacement.md) | `leaked-keys-guardian-outlives-its-replacement` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`DescriptionTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/DescriptionTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
@@ -135,6 +145,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A passkey whose signatures validators refuse got an address](passkey-that-cannot-sign-gets-an-address.md) | `passkey-that-cannot-sign-gets-an-address` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
 | [A passkey with no public key got an address that no one could spend](passkey-with-no-public-key-loses-money.md) | `passkey-with-no-public-key-loses-money` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
 | [`no-receipt` gave a last moment, and the payment ran after it](payment-runs-after-its-last-moment.md) | `payment-runs-after-its-last-moment` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
+| [Posting an upgrade that adds an import made the queued calls behind it late](posted-upgrade-makes-timely-bids-late.md) | `posted-upgrade-makes-timely-bids-late` | [`WaitingTest.norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A guardian's proposal read as the account's own call](proposal-passes-for-the-owners.md) | `proposal-passes-for-the-owners` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [One liar's queue shuts every lane](queue-shuts-all-lanes.md) | none | [`UnrunTest.aLaneWithinItsShareFitsWhateverAnotherOwes`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
 | [A timely bid was lost if a service passed it on](queued-bid-loses-through-a-broker.md) | `K1-queued-bid-loses-through-a-broker`, K1 | [`WaitingTest.aPlainDeadlineWaitsForABidThatAServicePassesOn`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
@@ -146,6 +157,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A recovery from disaster hung if both survivors had just leapt](recovery-hangs-after-survivors-leapt.md) | none | [`SkippedHeightsTest.aRecoveryEndsThoughBothSurvivorsHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A guardian took an account although its cancel was final in time](recovery-overtakes-a-final-cancel.md) | `recovery-overtakes-a-final-cancel` | [`WaitingTest.aFinishStaysBehindACancelThatWasFinalInTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [Renewing a limited key stopped its bot](renewing-a-limited-key-stops-the-bot.md) | `renewing-a-limited-key-stops-the-bot` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [Replacing one guardian lowered their threshold and their delay](replacing-a-guardian-weakens-recovery.md) | `money/replacing-a-guardian-weakens-recovery` | [`AccountsTest.replacingAGuardianKeepsTheirThresholdAndDelay`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [Replacing a key turned two of three into one of three](replacing-a-key-silently-lowers-the-threshold.md) | `replacing-a-key-silently-lowers-the-threshold` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [After a leap, a copy of what has run waits out its time and is called pending](resend-after-a-leap-stays-pending.md) | `resend-after-a-leap-stays-pending` | [`WaitersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WaitersTest.java) |
 | [After a rolling restart, a needed validator could not catch up](rolling-restart-strands-a-needed-validator.md) | none | [`SkippedHeightsTest.oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
@@ -169,6 +181,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [The command paid a flawed contract that lay behind a plain upgrade](upgrade-hides-a-flawed-callee.md) | `clients/upgrade-hides-a-flawed-callee` | [`DeceptionTest.aFlawedContractBehindAPlainUpgradeIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`verify` called a sound proof of an account's owners damaged](verify-calls-a-sound-account-proof-damaged.md) | `verify-calls-a-sound-account-proof-damaged` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A validator with `archive` never fetched the cuts that it skipped, and its status hid the gap](voting-archive-never-fetches-skipped-cuts.md) | `voting-archive-never-fetches-skipped-cuts` | [`VotingArchiveTest.oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [A follower that was behind took its sources of 0.7.0 for failing](old-source-refuses-a-leap.md) | none | [`SourceLinksTest`](../../network/node/src/test/java/tollgate/node/SourceLinksTest.java) |
 | [A read within 2 ms of a drift was answered from the drifted state](read-right-behind-a-drift.md) | none | [`FailingReadsTest.aReadRightBehindADriftIsNotAnsweredFromIt`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [An import's answer with a stack and a member was not tested, or did not compile](answers-with-stacks-and-members.md) | none | [`GeneratedSourcesTest`](../../calculus/soundness/src/test/java/tollgate/soundness/services/GeneratedSourcesTest.java) |
@@ -864,7 +877,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Plain code read large cells through a view, for no ticks](views-read-cells-for-nothing.md) | `plain/view-reads-of-a-big-cell-stall-all` | [`ServiceWorkTest.plainCodeIsChargedForTheCellsThatAViewReads`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | [`BackfillTest.aNamedSourceIsWaitedForUntilItAnswers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
-| [A validator with `archive` never fetched the cuts that it skipped, and its status hid the gap](voting-archive-never-fetches-skipped-cuts.md) | `voting-archive-never-fetches-skipped-cuts` | [`VotingArchiveTest.oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [An archive that started as a member, on an empty disk, kept no deployments](voting-archive-starts-without-cuts.md) | none | [`VotingArchiveTest.soDoesOneThatVotesFromAnEmptyDisk`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |

@@ -10,3 +10,5 @@ It said so under rules 8, which keep a label for good.
 **Cause.** The text was that of 0.7.0.
 
 **Fix.** It depends on the rules of a certified checkpoint.
+
+The tester's script looks for `rules 8` in `status`, and so cannot run on a network of rules 9. It passed under rules 8, and the test above shows the same.

@@ -10,8 +10,10 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -204,7 +206,7 @@ class PlantedBugsTest {
 
   @Test
   void aLeaderThatOwesNothingForUselessCuts() throws Exception {
-    plant(CONSENSUS + "Pacemaker.java", "|| isUseless", "");
+    plant(CONSENSUS + "Pacemaker.java", "|| isUseless)", ")");
     assertFails("LyingLeaderTest", "soIsOneThatLeavesOutSomeCuts");
   }
 
@@ -332,10 +334,15 @@ class PlantedBugsTest {
       throws ReflectiveOperationException {
     Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);
     Constructor<?> constructor = stories.getDeclaredConstructors()[0];
-    Method method = stories.getDeclaredMethod(story);
+    Method method =
+        Stream.of(stories.getDeclaredMethods())
+            .filter(it -> it.getName().equals(story))
+            .findAny()
+            .orElseThrow();
     AccessibleObject.setAccessible(new AccessibleObject[] {constructor, method}, true);
     Object instance = constructor.newInstance(parameters);
-    method.invoke(instance);
+    // A story that runs both ways needs its fetches only with leaps off.
+    method.invoke(instance, Collections.nCopies(method.getParameterCount(), false).toArray());
   }
 
   private void plant(String file, String right, String wrong) throws IOException {

@@ -319,11 +319,11 @@ class DeceptionTest {
     String vault = "import service rates from \"rates.rho\"\n" + UPGRADABLE;
     deploy(rates.formatted("(Nat, Nat)"));
     Files.writeString(folder.resolve("rates.rho"), rates.formatted("(Nat, Nat)"));
-    deploy(vault.formatted("vault", "method go() { emit(rates.d()) }"));
+    deploy(vault.formatted("savers", "method go() { emit(rates.d()) }"));
     Files.writeString(folder.resolve("rates.rho"), rates.formatted("(bid: Nat, ask: Nat)"));
-    write(vault.formatted("vault", "method go() { emit(rates.d().ask) }"));
+    write(vault.formatted("savers", "method go() { emit(rates.d().ask) }"));
 
-    assertThat(desk.run("upgrade dev:0 vault it.rho --json").out()).contains("false-source");
+    assertThat(desk.run("upgrade dev:0 savers it.rho --json").out()).contains("false-source");
   }
 
   @Test
