@@ -45,6 +45,8 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <accp.classifier>linux-x86_64</accp.classifier>
     <test.heap>3g</test.heap>
+    <!-- Compiling is half of a test's CPU by default. See journal/quick-tests.md. -->
+    <test.compilers>-XX:CICompilerCount=2 -XX:MaxInlineLevel=6 -XX:FreqInlineSize=100 -XX:InlineSmallCode=1000</test.compilers>
   </properties>
 
   <dependencyManagement>
@@ -127,7 +129,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>${jvm.modules} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap}</argLine>
+          <argLine>${jvm.modules} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap} ${test.compilers}</argLine>
           <environmentVariables>
             <TOLLGATE_NODE_MEMORY>1g</TOLLGATE_NODE_MEMORY>
           </environmentVariables>

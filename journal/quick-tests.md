@@ -37,3 +37,16 @@ before that change and does not replay after it.
 - The parser's deepest source overflowed a default stack. One caller in the prover lacked the deep stack that the others use, and so did the test.
 - `MeshTest`'s flood lost frames, probably since a socket that stays full for 5 s breaks. It now keeps one frame waiting, with the same bound, and still fails without the throttle.
 - The mended test of copies forbade any deployment to the neighbour, and failed 3 runs of 8: the client rightly goes there once it has passed over an idler. It now forbids only copies, passed 16 of 16, and fails without the feature.
+
+## The compilers were half of the tests' CPU
+
+The full run had grown to 29.6 minutes on 32 cores, all of them busy. Each test's JVM saw 32 cores, started twelve compiler threads, and optimised with full inlining what it then ran for seconds. Tests now have two compiler threads and a validator's limits on inlining.
+These are seconds of CPU, from single runs side by side on a busy machine.
+
+| | Defaults | Chosen | Others tried |
+|---|---|---|---|
+| `DamagedHistoryTest` | 104 | 52, with the serial collector | The serial collector alone, 108. No optimiser at all, 50, and a fifth longer |
+| `SettledGapTest` | 82 | 46 | With the parallel collector, 39 |
+| The ledger's `RandomProgramsTest` | 262 | 184 | With the parallel collector, 180 |
+
+We had blamed the collector's threads. It stays G1, as in a validator.
