@@ -63,6 +63,14 @@ final class Scheduler {
 
   private boolean hasFired;
 
+  /**
+   * What prompt and long runs may still do though the cut is full. Calls wait for them, and looking
+   * at those calls can fill every cut.
+   */
+  private long surePromptTicks;
+
+  private long sureSlowTicks;
+
   Scheduler(CutContext cut, Budget budget) {
     Pacing pacing = cut.state().counters().pacing();
     this.cut = cut;
@@ -80,6 +88,8 @@ final class Scheduler {
         CutSize.of(cut.state().edition(), cut.tariff(), budget.limits())
                 .fullTicks(cut.state().isCold())
             - budget.limits().size().headroomTicks();
+    this.surePromptTicks = cut.has(Clock.KEEPS_ORDER) ? budget.limits().size().sureTicks() / 2 : 0;
+    this.sureSlowTicks = cut.height() % BUSY_CUTS_IN_A_ROW == 0 ? surePromptTicks : 0;
   }
 
   /**
@@ -283,7 +293,8 @@ final class Scheduler {
 
   /** Gives the oldest prompt runs the rest of their slices, until the bucket is down to so much. */
   private void servePrompt(long ticksKept, Supplier<@Nullable Run> oldest) {
-    while (promptWork.ticks() > Math.max(0, ticksKept) && committedTicks() < fullTicks()) {
+    while (promptWork.ticks() > Math.max(0, ticksKept)
+        && (surePromptTicks > 0 || committedTicks() < fullTicks())) {
       Run overdue = cut.precedence().overdue();
       Run run = oldest.get();
       if (overdue != null && (run == null || overdue.rank() <= run.rank())) {
@@ -298,7 +309,9 @@ final class Scheduler {
         // Its next part cannot be divided.
         worker.serve(run, run.slices() * budget.sliceTicks(), false);
       }
-      promptWork.spend(Math.max(1, slice.ticks() - start));
+      long ticks = Math.max(1, slice.ticks() - start);
+      promptWork.spend(ticks);
+      surePromptTicks -= ticks;
     }
   }
 
@@ -355,13 +368,18 @@ final class Scheduler {
   private void serveSlow(Bucket bucket) {
     int stuck = 0;
     for (Run run = agenda.firstSlow();
-        run != null && bucket.ticks() > 0 && hasTimeToCarry() && stuck < agenda.slowRuns();
+        run != null
+            && bucket.ticks() > 0
+            && (sureSlowTicks > 0 || hasTimeToCarry())
+            && stuck < agenda.slowRuns();
         run = agenda.firstSlow()) {
       long start = slice.pacedTicks();
       boolean moved = worker.serve(run, Math.min(bucket.ticks(), budget.sliceTicks()), true);
       stuck = moved ? 0 : stuck + 1;
       slowRuns.charge(run, moved ? slice.pacedTicks() - start : budget.sliceTicks());
-      bucket.spend(Math.max(1, slice.pacedTicks() - start));
+      long ticks = Math.max(1, slice.pacedTicks() - start);
+      bucket.spend(ticks);
+      sureSlowTicks -= ticks;
     }
   }
 

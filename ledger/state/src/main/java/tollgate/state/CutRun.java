@@ -108,7 +108,11 @@ final class CutRun {
         totalsWith(outcome.totals()),
         hasCarriedWork(),
         outcome.ticks(),
-        new QueueLoad(books.queuedBytes(), verdicts.putOff()));
+        new QueueLoad(
+            books.queuedBytes(),
+            verdicts.putOff(),
+            books.queue().lines().ticks(),
+            books.queue().lines().ticksOfLongLines()));
   }
 
   /** One that waits loses its place with its keys. It gets a receipt only if it has had a first. */

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.state.FinalQueue.Place;
 
@@ -30,6 +32,24 @@ final class Lines {
 
   /** The ready ones that keep their places. */
   private final NavigableSet<Place> readyByAge = new TreeSet<>(FinalQueue.BY_ARRIVAL);
+
+  private final Map<Hash, Long> ticksByLine = new HashMap<>();
+  private final Set<Hash> longLines = new HashSet<>();
+  private long ticks;
+
+  /** The declared work of all places. */
+  long ticks() {
+    return ticks;
+  }
+
+  long ticksIn(Hash line) {
+    return ticksByLine.getOrDefault(line, 0L);
+  }
+
+  /** As {@link QueueLoad#ticksByLine}. */
+  Map<Hash, Long> ticksOfLongLines() {
+    return longLines.stream().collect(Collectors.toUnmodifiableMap(it -> it, this::ticksIn));
+  }
 
   /** Oldest first. Others may only read it. */
   NavigableSet<Place> of(Hash line) {
@@ -63,9 +83,11 @@ final class Lines {
       line.add(place);
     }
     noteIfReady(place);
+    count(place, 1);
   }
 
   void remove(Place place) {
+    count(place, -1);
     unready(place);
     Set<Place> firsts = new LinkedHashSet<>();
     for (Hash key : place.holds()) {
@@ -75,6 +97,21 @@ final class Lines {
       }
     }
     firsts.forEach(this::noteIfReady);
+  }
+
+  private void count(Place place, int sign) {
+    Ticket ticket = place.ticket();
+    if (ticket != null) {
+      ticks += sign * ticket.ticks();
+      for (Hash line : place.holds()) {
+        ticksByLine.merge(line, sign * ticket.ticks(), (a, b) -> a + b == 0 ? null : a + b);
+        if (ticksIn(line) >= QueueLoad.LONG_LINE_TICKS) {
+          longLines.add(line);
+        } else {
+          longLines.remove(line);
+        }
+      }
+    }
   }
 
   private void noteIfReady(Place place) {

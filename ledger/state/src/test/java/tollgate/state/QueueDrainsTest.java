@@ -1,0 +1,63 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.machine.Budget;
+import tollgate.state.CheckedCut.Entry;
+import tollgate.state.ServiceStory.Published;
+
+/** Under the standard limits, nothing that waits for free keeps a line from moving. */
+class QueueDrainsTest {
+  private final Exchange exchange = new Exchange(Budget.DEFAULT).copyingOneCutIn(13);
+  private final ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void runsGoOnThoughLookingAtTheCallBehindThemFillsEachCut() {
+    List<Published> vast =
+        many(
+            18,
+            i ->
+                story.deployPlain(
+                    "vast" + i,
+                    "new vast%d in { publish vast%1$d | contract vast%1$d(@s: String) = { if (s == \"%s\") { retire() } } }"
+                        .formatted(i, "x".repeat(60_000))));
+    String loop =
+        "@\"gate\"!(1) | for (_ <- @\"gate\") { new go in { go!(2000) | contract go(@n) = { if (n > 0) { go!(n - 1) } } } }";
+    String sends =
+        String.join("", many(18, "import vast%1$d from \"vast%1$d.rho\"\n"::formatted))
+            + String.join(" | ", many(18, "vast%d!(\"\")"::formatted));
+    Entry call = story.entry(2, sends, vast.toArray(Published[]::new));
+
+    exchange.cutOf(List.of(many(60, _ -> exchange.deploy(1, loop))));
+    exchange.cut(call);
+    IntStream.range(0, 100).forEach(_ -> exchange.cut());
+
+    assertThat(exchange.fate(call)).isEqualTo("EXECUTED");
+    assertThat(exchange.ledger.sizes().running()).isZero();
+  }
+
+  @Test
+  void aCutTellsTheWorkThatWaitsInEachLongLine() {
+    Published mill =
+        story.deploy(
+            "mill", "ends never { method grind() { %s } }".formatted(CutSharesTest.HASHING));
+
+    QueueLoad load =
+        exchange.cutOf(List.of(many(60, _ -> story.block(1, "mill.grind()", mill)))).queue();
+
+    assertThat(load.ticks()).isGreaterThan(QueueLoad.LONG_LINE_TICKS);
+    assertThat(load.ticksByLine())
+        .containsOnly(entry(mill.entry().authorized().id(), load.ticks()));
+    exchange.settle();
+    assertThat(exchange.cut().queue()).isEqualTo(QueueLoad.NONE);
+  }
+
+  private static <T> List<T> many(int count, IntFunction<T> each) {
+    return IntStream.range(0, count).mapToObj(each).toList();
+  }
+}
