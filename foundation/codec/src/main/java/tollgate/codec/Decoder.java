@@ -3,7 +3,6 @@ package tollgate.codec;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -144,17 +143,23 @@ public final class Decoder {
     if (itemsLeft < 0) {
       throw new MalformedException("the lists hold too many items in all");
     }
+    return items(count, readItem);
+  }
+
+  /** The same for a count that the reader knows. */
+  public <T> List<T> items(int count, Function<Decoder, T> readItem) {
     if (count <= 1) {
       return count == 0 ? List.of() : List.of(readItem.apply(this));
     }
     if (count == 2) {
       return List.of(readItem.apply(this), readItem.apply(this));
     }
-    List<T> items = new ArrayList<>(count);
+    @SuppressWarnings("unchecked") // It is only copied.
+    T[] items = (T[]) new Object[count];
     for (int i = 0; i < count; i++) {
-      items.add(readItem.apply(this));
+      items[i] = readItem.apply(this);
     }
-    return List.copyOf(items);
+    return List.of(items);
   }
 
   public void skip(int length) {

@@ -3,11 +3,10 @@ package tollgate.protocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.codec.Invariant;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SignatureMemo;
@@ -28,43 +27,16 @@ public final class Authorized {
   /** The loop asks for it long after the parties have left the cache. */
   private final Hash payer;
 
-  /** A deployment whose signatures stand in a longer list, from place {@code first} on. */
-  private record Unverified(Deployment deployment, int first) {
-    Verdict<Authorized> judge(BitSet valid) {
-      List<PublicKey> signers = deployment.intent().keys();
-      int bad = valid.nextClearBit(first) - first;
-      return bad < signers.size()
-          ? new Invalid.BadSignature(signers.get(bad)).verdict()
-          : new Verdict.Valid<>(new Authorized(deployment, Parties.of(deployment.intent())));
-    }
-  }
-
-  /** The ids of some that were authorized, in one array. An id covers all that was signed. */
-  public static final class Ids {
-    private static final int WORDS = Hash.BYTES / Long.BYTES;
-
-    private final long[] words;
-
-    public Ids(List<Authorized> all) {
-      words = new long[WORDS * all.size()];
-      for (int i = 0; i < all.size(); i++) {
-        all.get(i).id.write(words, WORDS * i);
-      }
-    }
-
-    /** Takes the deployment at an index, read anew, and verifies no signature again. */
-    public Authorized recall(int index, Deployment deployment) {
-      Invariant.check(
-          deployment.id().equals(Hash.read(words, WORDS * index)), "only the same is recalled");
-      return new Authorized(deployment, Parties.of(deployment.intent()));
-    }
-  }
-
   private Authorized(Deployment deployment, Parties parties) {
     this.deployment = deployment;
     this.parties = parties;
     this.id = deployment.id();
     this.payer = parties.payer();
+  }
+
+  /** For one that has been checked before. */
+  static Authorized recall(Deployment deployment, Hash payer) {
+    return new Authorized(deployment, Parties.of(deployment.intent(), payer));
   }
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */
@@ -86,22 +58,37 @@ public final class Authorized {
   private static List<Verdict<Authorized>> checkAll(
       List<Verdict<Deployment>> read, Domain network, Function<List<Signed>, BitSet> verifier) {
     List<Signed> signatures = new ArrayList<>(read.size());
-    List<Verdict<Unverified>> all = new ArrayList<>(read.size());
-    for (Verdict<Deployment> each : read) {
-      all.add(each.then(deployment -> checkAllButSignatures(deployment, network, signatures)));
+    List<Verdict<Deployment>> unverified = new ArrayList<>(read.size());
+    // Each one's signatures stand in the list from this place on.
+    int[] firsts = new int[read.size()];
+    for (int i = 0; i < firsts.length; i++) {
+      firsts[i] = signatures.size();
+      unverified.add(checkAllButSignatures(read.get(i), network, signatures));
     }
     BitSet valid = verifier.apply(signatures);
-    return all.stream().map(each -> each.then(waiting -> waiting.judge(valid))).toList();
+    List<Verdict<Authorized>> verdicts = new ArrayList<>(firsts.length);
+    for (int i = 0; i < firsts.length; i++) {
+      verdicts.add(judge(unverified.get(i), valid, firsts[i]));
+    }
+    return verdicts;
+  }
+
+  private static Verdict<Authorized> judge(Verdict<Deployment> read, BitSet valid, int first) {
+    if (read instanceof Verdict.Rejected<Deployment>(Invalid why)) {
+      return why.verdict();
+    }
+    Deployment deployment = read.orThrow();
+    List<PublicKey> signers = deployment.intent().keys();
+    int bad = valid.nextClearBit(first) - first;
+    return bad < signers.size()
+        ? new Invalid.BadSignature(signers.get(bad)).verdict()
+        : new Verdict.Valid<>(new Authorized(deployment, Parties.of(deployment.intent())));
   }
 
   /** Finds the faults that no signatures could mend. */
   public static Verdict<Deployment> checkUnsigned(Deployment deployment, Domain network) {
-    Intent intent = deployment.intent();
-    Optional<Invalid> fault =
-        intent.domain().equals(network)
-            ? policyFault(intent)
-            : Optional.of(new Invalid.WrongNetwork(intent.domain(), network));
-    return fault.isPresent() ? fault.get().verdict() : new Verdict.Valid<>(deployment);
+    Invalid fault = faultOf(deployment.intent(), network);
+    return fault != null ? fault.verdict() : new Verdict.Valid<>(deployment);
   }
 
   public Deployment deployment() {
@@ -129,37 +116,43 @@ public final class Authorized {
     return new Authorized(deployment.withProgram(program), parties);
   }
 
-  private static Optional<Invalid> policyFault(Intent intent) {
-    for (Purse purse : intent.purses()) {
+  private static @Nullable Invalid faultOf(Intent intent, Domain network) {
+    if (!intent.domain().equals(network)) {
+      return new Invalid.WrongNetwork(intent.domain(), network);
+    }
+    for (int i = 0; i < intent.purses().size(); i++) {
+      Purse purse = intent.purses().get(i);
       Hash allowed = purse.policy().program();
       if (allowed != null && !allowed.equals(intent.program())) {
-        return Optional.of(new Invalid.ProgramForbidden(purse.address(), allowed));
+        return new Invalid.ProgramForbidden(purse.address(), allowed);
       }
       int missing = purse.policy().signersMissing(intent.signers());
       if (missing > 0) {
-        return Optional.of(new Invalid.TooFewSigners(purse.address(), missing));
+        return new Invalid.TooFewSigners(purse.address(), missing);
       }
     }
-    return Optional.empty();
+    return null;
   }
 
-  private static Verdict<Unverified> checkAllButSignatures(
-      Deployment deployment, Domain network, List<Signed> toVerify) {
-    Intent intent = deployment.intent();
-    if (checkUnsigned(deployment, network) instanceof Verdict.Rejected<Deployment>(Invalid why)) {
-      return why.verdict();
+  private static Verdict<Deployment> checkAllButSignatures(
+      Verdict<Deployment> read, Domain network, List<Signed> toVerify) {
+    if (!(read instanceof Verdict.Valid<Deployment>(Deployment deployment))) {
+      return read;
     }
-    List<PublicKey> keys = intent.keys();
+    Invalid fault = faultOf(deployment.intent(), network);
+    if (fault != null) {
+      return fault.verdict();
+    }
+    List<PublicKey> keys = deployment.intent().keys();
     for (int i = 0; i < keys.size(); i++) {
       if (deployment.signature(i).length() == 0) {
         return new Invalid.MissingSignature(keys.get(i)).verdict();
       }
     }
-    Unverified unverified = new Unverified(deployment, toVerify.size());
     Bytes statement = Bytes.wrap(deployment.statement().toBytes());
     for (int i = 0; i < keys.size(); i++) {
       toVerify.add(new Signed(keys.get(i), statement, deployment.signature(i)));
     }
-    return new Verdict.Valid<>(unverified);
+    return read;
   }
 }

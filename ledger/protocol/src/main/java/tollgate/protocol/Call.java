@@ -75,6 +75,18 @@ public final class Call {
     };
   }
 
+  /**
+   * The {@link #bound} of its call, for less work than making that. It is 0 if the arguments give
+   * none, and says nothing of whether they fit in other ways.
+   */
+  public static long boundOf(Intent intent, VerifiedProgram program) {
+    try {
+      return program.boundOf(intent.readArguments(), intent.window().fromMs());
+    } catch (MalformedException _) {
+      return 0;
+    }
+  }
+
   public Hash id() {
     return id;
   }

@@ -73,33 +73,38 @@ public final class Deployment {
    * Reads bytes from anyone. It hashes only the id, and does not look into program or arguments.
    */
   public static Verdict<Deployment> read(byte[] bytes) {
-    if (bytes.length > BYTES_MAX) {
-      return new Invalid.TooLarge(bytes.length).verdict();
+    return read(bytes, 0, bytes.length);
+  }
+
+  /** The same for a range of them. */
+  public static Verdict<Deployment> read(byte[] bytes, int offset, int length) {
+    if (length > BYTES_MAX) {
+      return new Invalid.TooLarge(length).verdict();
     }
     try {
-      return new Verdict.Valid<>(Decoder.whole(bytes, Deployment::decode));
+      Decoder in = new Decoder(bytes, offset, length);
+      Deployment deployment = decode(in);
+      in.finish();
+      return new Verdict.Valid<>(deployment);
     } catch (MalformedException e) {
       return new Invalid.Malformed(String.valueOf(e.getMessage())).verdict();
     }
   }
 
   public static Deployment decode(Decoder in) {
+    return decode(in, null);
+  }
+
+  static Deployment decode(Decoder in, @Nullable Hash knownId) {
     int start = in.position();
     Intent intent = Intent.decode(in);
     // An intent has only one encoding, so these are the bytes that it would write.
-    Hash id = in.hashSince(start, Intent.HASH_TAG);
-    Bytes[] signatures = new Bytes[intent.keys().size()];
-    for (int i = 0; i < signatures.length; i++) {
-      signatures[i] = decodeSignature(in);
-    }
-    byte[] program = in.bytes(BYTES_MAX);
+    Hash id = knownId != null ? knownId : in.hashSince(start, Intent.HASH_TAG);
+    List<Bytes> signatures = in.items(intent.keys().size(), Deployment::decodeSignature);
+    int programSize = in.count(BYTES_MAX);
+    Bytes program = programSize == 0 ? Bytes.EMPTY : Bytes.wrap(in.raw(programSize));
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
-    return new Deployment(
-        intent,
-        List.of(signatures),
-        program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program),
-        id,
-        Origin.RECEIVED);
+    return new Deployment(intent, signatures, program, id, Origin.RECEIVED);
   }
 
   private static Bytes decodeSignature(Decoder in) {
@@ -159,8 +164,8 @@ public final class Deployment {
 
   private int envelopes() {
     int count = 0;
-    for (Bytes signature : signatures) {
-      count += Credential.isEnvelope(signature) ? 1 : 0;
+    for (int i = 0; i < signatures.size(); i++) {
+      count += Credential.isEnvelope(signatures.get(i)) ? 1 : 0;
     }
     return count;
   }
@@ -175,6 +180,11 @@ public final class Deployment {
 
   public Optional<Bytes> programBytes() {
     return programBytes.length() == 0 ? Optional.empty() : Optional.of(programBytes);
+  }
+
+  /** The bytes of the program that it carries, or 0. */
+  public int programSize() {
+    return programBytes.length();
   }
 
   public Deployment withProgram(Bytes bytes) {

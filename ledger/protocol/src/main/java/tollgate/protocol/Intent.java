@@ -100,6 +100,15 @@ public record Intent(
     return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, clauses);
   }
 
+  /** Reads no further than the hash of the program, in one that is known to decode. */
+  static Hash programIn(Decoder in) {
+    in.skip(1 + Hash.BYTES);
+    in.nat();
+    Window.decode(in);
+    in.skip(Long.BYTES);
+    return in.hash();
+  }
+
   public int version() {
     return clauses.count() > 0 ? CLAUSES_VERSION : VERSION;
   }

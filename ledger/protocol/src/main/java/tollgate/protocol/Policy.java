@@ -61,8 +61,8 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
   /** How many more of this policy's keys would have to join the signers. */
   public int signersMissing(List<PublicKey> signers) {
     int missing = threshold;
-    for (PublicKey key : keys) {
-      if (signers.contains(key)) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (signers.contains(keys.get(i))) {
         missing--;
       }
     }
@@ -72,7 +72,8 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
   /** A key that is among {@code known} takes one byte, its position there counted from 1. */
   Encoder encode(Encoder out, List<PublicKey> known) {
     out.nat(threshold).nat(keys.size());
-    for (PublicKey key : keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      PublicKey key = keys.get(i);
       int position = known.indexOf(key) + 1;
       out.nat(position);
       if (position == 0) {
@@ -85,7 +86,8 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
   static Policy decode(Decoder in, List<PublicKey> known) {
     int threshold = in.natUpTo(KEYS_MAX);
     List<PublicKey> keys = in.list(KEYS_MAX, next -> decodeKey(next, known));
-    return new Policy(threshold, keys.equals(known) ? known : keys, in.bool() ? in.hash() : null);
+    boolean isTheOne = keys.size() == 1 && known.size() == 1 && known.get(0).equals(keys.get(0));
+    return new Policy(threshold, isTheOne ? known : keys, in.bool() ? in.hash() : null);
   }
 
   private static PublicKey decodeKey(Decoder in, List<PublicKey> known) {

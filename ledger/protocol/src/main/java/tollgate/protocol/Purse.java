@@ -38,6 +38,10 @@ public record Purse(Policy policy, String label) {
     return label.isEmpty() && policy.keys().size() == 1 && policy.program() == null;
   }
 
+  boolean isMainOf(PublicKey key) {
+    return isMain() && policy.keys().get(0).equals(key);
+  }
+
   void encode(Encoder out, List<PublicKey> signers) {
     policy.encode(out, signers).text(label);
   }

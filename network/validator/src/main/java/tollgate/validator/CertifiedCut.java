@@ -28,11 +28,8 @@ public record CertifiedCut(
   static List<LaneUse> lanesOf(List<CheckedBlock> blocks) {
     Map<Integer, LaneUse> byLane = new TreeMap<>();
     for (CheckedBlock block : blocks) {
-      CheckedBlock.Contents contents = block.contents();
       byLane.merge(
-          block.lane(),
-          new LaneUse(block.lane(), 1, contents.count(), contents.bytes()),
-          LaneUse::plus);
+          block.lane(), new LaneUse(block.lane(), 1, block.count(), block.bytes()), LaneUse::plus);
     }
     return List.copyOf(byLane.values());
   }

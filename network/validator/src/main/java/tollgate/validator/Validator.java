@@ -689,7 +689,7 @@ public final class Validator implements Network.Receiver {
             || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {
       keeper.oldCertificates.seek(height);
     }
-    certifier.onExecuted(cut.withoutEntries());
+    certifier.onExecuted(cut);
     serveShort();
   }
 

@@ -3,6 +3,7 @@ package tollgate.kernel.check;
 import java.util.List;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
@@ -13,11 +14,12 @@ import tollgate.kernel.service.Type;
 final class DirectArguments {
   private DirectArguments() {}
 
-  static void check(Instance instance, Direct direct) {
+  /** Checks them, and returns their {@link Direct#cost}. */
+  static Cost costOf(Instance instance, Inputs given, Direct direct) {
     List<Data> arguments = instance.arguments();
     for (int i = 0; i < arguments.size(); i++) {
       if (!direct.parameters().get(i).admits(arguments.get(i))) {
-        throw instance.bad(i, "must be of type " + direct.parameters().get(i));
+        throw given.bad(i, "must be of type " + direct.parameters().get(i));
       }
     }
     Service.Ending ending = direct.service() == null ? null : direct.service().ending();
@@ -35,7 +37,8 @@ final class DirectArguments {
                     && !Type.ADDRESS.admits(instance.valueOf(admin)))),
         Cause.ARGUMENTS,
         "a service's notice must be a Nat, and its admin an address");
-    Refuse.atMost(
-        direct.cost(arguments).work(), ServiceLimits.WORK_MAX, "ticks of work for these arguments");
+    Cost cost = direct.cost(arguments);
+    Refuse.atMost(cost.work(), ServiceLimits.WORK_MAX, "ticks of work for these arguments");
+    return cost;
   }
 }

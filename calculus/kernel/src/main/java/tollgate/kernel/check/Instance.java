@@ -1,21 +1,15 @@
 package tollgate.kernel.check;
 
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
-import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
-import tollgate.kernel.Header.Amount;
 import tollgate.kernel.Limits;
-import tollgate.kernel.Linear;
-import tollgate.kernel.Notation;
-import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
@@ -30,6 +24,8 @@ public final class Instance implements Instantiation {
   /** The same for an asset other than the token. */
   public record AssetClaim(Hash asset, Hash purse, long amount) {}
 
+  private static final long[] NO_DRAWS = {};
+
   private final VerifiedProgram program;
   private final List<Data> arguments;
   private final List<Data> inputs;
@@ -39,49 +35,41 @@ public final class Instance implements Instantiation {
   private final long bound;
   private final long[] drawAmounts;
   private final Cost directCost;
-  private final List<Claim> demand;
+  private List<Claim> demand;
   private List<AssetClaim> assetDemand = List.of();
   private final List<String> labels;
-  private boolean needsWideFormulas;
+  private final boolean needsWideFormulas;
 
   Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses, long startMs) {
     this.program = program;
     this.arguments = arguments;
     this.purses = purses;
     Header header = program.program().header();
-    expectCount("purses", header.purses().size(), purses.size());
-    unwrapSteps = Steps.unwrap(program.bytes().length + weighArguments(header.parameters()));
-    inputs = header.formulas().isEmpty() ? arguments : new ArrayList<>(arguments);
-    for (Formula formula : header.formulas()) {
-      inputs.add(derive(formula, startMs));
-    }
+    Inputs.expectCount("purses", header.purses().size(), purses.size());
+    Inputs given = new Inputs(program, arguments, startMs);
+    inputs = given.all();
+    unwrapSteps = given.unwrapSteps();
+    needsWideFormulas = given.needsWideFormulas();
     Direct direct = program.program().direct();
-    if (direct != null) {
-      DirectArguments.check(this, direct);
-    }
-    fuel = add(unwrapSteps, evaluate(program.program().fuel()));
-    List<Claim> claims = new ArrayList<>(2);
-    claim(purses.getFirst(), fuel, claims);
-
+    directCost = direct == null ? Cost.ZERO : DirectArguments.costOf(this, given, direct);
+    fuel = given.fuel();
+    int draws = header.draws().size();
+    drawAmounts = draws == 0 ? NO_DRAWS : new long[draws];
+    demand = fuel > 0 ? List.of(new Claim(purses.get(0), fuel)) : List.of();
     long total = fuel;
-    long fuelInAll = fuel;
-    drawAmounts = new long[header.draws().size()];
-    for (int i = 0; i < drawAmounts.length; i++) {
+    for (int i = 0; i < draws; i++) {
       Header.Draw draw = header.draws().get(i);
-      drawAmounts[i] = evaluate(draw.amount());
+      drawAmounts[i] = given.evaluate(draw.amount());
       Hash asset = drawAsset(i);
-      if (!asset.equals(Hash.ZERO)) {
+      if (asset.equals(Hash.ZERO)) {
+        total = Inputs.add(total, drawAmounts[i]);
+        claim(purses.get(draw.purse()), drawAmounts[i]);
+      } else {
         claim(asset, purses.get(draw.purse()), drawAmounts[i]);
-        continue;
       }
-      total = add(total, drawAmounts[i]);
-      fuelInAll += draw.amount() instanceof Amount.Fuel ? drawAmounts[i] : 0;
-      claim(purses.get(draw.purse()), drawAmounts[i], claims);
     }
-    bound = fuelInAll;
-    demand = List.copyOf(claims);
-    labels = labelsOf(header.publications());
-    directCost = direct == null ? Cost.ZERO : direct.cost(arguments);
+    bound = given.boundWith(fuel);
+    labels = labelsOf(header.publications(), given);
   }
 
   public VerifiedProgram program() {
@@ -94,7 +82,7 @@ public final class Instance implements Instantiation {
 
   /** The arguments and then the values of the formulas, with which the root frame starts. */
   public List<Data> inputs() {
-    return Collections.unmodifiableList(inputs);
+    return inputs;
   }
 
   /** Whether a formula passes 64 bits on its way, which rules before 7 refuse. */
@@ -165,119 +153,30 @@ public final class Instance implements Instantiation {
     return labels;
   }
 
-  private long weighArguments(List<Header.Parameter> parameters) {
-    expectCount("arguments", parameters.size(), arguments.size());
-    long total = 0;
-    for (int i = 0; i < parameters.size(); i++) {
-      if (!parameters.get(i).sort().admits(arguments.get(i))) {
-        throw bad(i, "must be of sort " + parameters.get(i).sort().name().toLowerCase(Locale.ROOT));
-      }
-      long weightBytes = arguments.get(i).weightBytes();
-      if (weightBytes > Limits.VALUE_BYTES_MAX) {
-        throw bad(
-            i, "weighs " + weightBytes + " bytes, over the limit of " + Limits.VALUE_BYTES_MAX);
-      }
-      total += weightBytes;
+  private void claim(Hash purse, long amount) {
+    if (amount == 0) {
+      return;
     }
-    return total;
-  }
-
-  private Data derive(Formula formula, long startMs) {
-    try {
-      return new Data.Int(evaluateExactly(formula, startMs));
-    } catch (ArithmeticException _) {
-      String written = Notation.input(program.program().header(), inputs.size());
-      throw new Refused(
-          Cause.ARGUMENTS, "the arguments make " + written + " overflow, divide by 0 or never end");
+    int at = 0;
+    while (at < demand.size() && !demand.get(at).purse().equals(purse)) {
+      at++;
     }
-  }
-
-  /** Only a plain program's arithmetic ends at 64 bits. */
-  private long evaluateExactly(Formula formula, long startMs) {
-    try {
-      return evaluate(formula, startMs);
-    } catch (ArithmeticException e) {
-      if (program.program().direct() == null) {
-        throw e;
-      }
-      needsWideFormulas = true;
-      return evaluateWide(formula, startMs).longValueExact();
-    }
-  }
-
-  private BigInteger evaluateWide(Formula formula, long startMs) {
-    return formula instanceof Formula.Binary it
-        ? it.operator().apply(evaluateWide(it.left(), startMs), evaluateWide(it.right(), startMs))
-        : BigInteger.valueOf(evaluate(formula, startMs));
-  }
-
-  private long evaluate(Formula formula, long startMs) {
-    return switch (formula) {
-      case Formula.Input input -> inputs.get(input.index()).size();
-      case Formula.Literal literal -> literal.value();
-      case Formula.Start _ -> startMs;
-      case Formula.Binary it ->
-          it.operator().apply(evaluate(it.left(), startMs), evaluate(it.right(), startMs));
-      case Amount.Sum sum -> evaluate(sum);
-    };
-  }
-
-  private long evaluate(Amount amount) {
-    return switch (amount) {
-      case Amount.Money money -> evaluate(money.form());
-      case Amount.Fuel forFuel -> evaluate(forFuel.form());
-      case Amount.Sum sum -> evaluate(sum);
-    };
-  }
-
-  private long evaluate(Linear form) {
-    long tokens = form.at(input -> inputs.get(input).size());
-    Refuse.unless(
-        tokens != Linear.NOT_NATURAL, Cause.ARGUMENTS, "the arguments make a count negative");
-    return tokens;
-  }
-
-  private long evaluate(Amount.Sum sum) {
-    if (!(arguments.get(sum.parameter()) instanceof Data.ListOf rows)) {
-      throw bad(sum.parameter(), "must be a list");
-    }
-    long total = 0;
-    for (int i = 0; i < rows.items().size(); i++) {
-      if (!(cell(rows.items().get(i), sum.column()) instanceof Data.Int(long amount))
-          || amount < 0) {
-        throw bad(sum.parameter(), "needs an amount of 0 or more in row " + (i + 1));
-      }
-      total = add(total, amount);
-    }
-    return total;
-  }
-
-  private static Data cell(Data row, int column) {
-    if (column == Amount.Sum.WHOLE_ROW) {
-      return row;
-    }
-    boolean isRow = row instanceof Data.Tuple || row instanceof Data.ListOf;
-    return isRow && column < row.size() ? row.children().get(column) : Data.NIL;
-  }
-
-  private static void claim(Hash purse, long amount, List<Claim> demand) {
-    for (int i = 0; i < demand.size(); i++) {
-      if (demand.get(i).purse().equals(purse)) {
-        demand.set(i, new Claim(purse, demand.get(i).amount() + amount));
-        return;
-      }
-    }
-    if (amount > 0) {
-      demand.add(new Claim(purse, amount));
+    Claim sum = new Claim(purse, amount + (at < demand.size() ? demand.get(at).amount() : 0));
+    if (at == 0 && demand.size() == 1) {
+      demand = List.of(sum);
+    } else {
+      Claim[] claims = demand.toArray(new Claim[Math.max(demand.size(), at + 1)]);
+      claims[at] = sum;
+      demand = List.of(claims);
     }
   }
 
   private void claim(Hash asset, Hash purse, long amount) {
     List<AssetClaim> claims = new ArrayList<>(assetDemand.size() + 1);
-    long total = add(0, amount);
+    long total = Inputs.add(0, amount);
     for (AssetClaim earlier : assetDemand) {
       if (earlier.asset().equals(asset) && earlier.purse().equals(purse)) {
-        total = add(total, earlier.amount());
+        total = Inputs.add(total, earlier.amount());
       } else {
         claims.add(earlier);
       }
@@ -288,42 +187,25 @@ public final class Instance implements Instantiation {
     assetDemand = List.copyOf(claims);
   }
 
-  private List<String> labelsOf(List<Header.Publication> publications) {
-    List<String> all = new ArrayList<>(publications.size());
+  private List<String> labelsOf(List<Header.Publication> publications, Inputs given) {
+    if (publications.size() <= 1) {
+      return publications.isEmpty() ? List.of() : List.of(labelOf(publications.get(0), given));
+    }
+    Set<String> all = LinkedHashSet.newLinkedHashSet(publications.size());
     for (Header.Publication publication : publications) {
-      String label = labelOf(publication);
-      Refuse.unless(!all.contains(label), Cause.ARGUMENTS, "a label is published twice");
-      all.add(label);
+      boolean isNew = all.add(labelOf(publication, given));
+      Refuse.unless(isNew, Cause.ARGUMENTS, "a label is published twice");
     }
     return List.copyOf(all);
   }
 
-  private String labelOf(Header.Publication publication) {
+  private String labelOf(Header.Publication publication, Inputs given) {
     int suffix = publication.suffixParameter();
     String label = publication.label(arguments);
-    if (suffix != Header.Publication.NO_SUFFIX) {
-      if (label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES_MAX) {
-        throw bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
-      }
+    if (suffix != Header.Publication.NO_SUFFIX
+        && label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES_MAX) {
+      throw given.bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
     }
     return label;
-  }
-
-  /** A sum below {@link Long#MAX_VALUE}, which is what a form gives when it overflows. */
-  private static long add(long a, long b) {
-    Refuse.unless(b < Long.MAX_VALUE - a, Cause.OVERFLOW, "the demand is too large to count");
-    return a + b;
-  }
-
-  private static void expectCount(String what, int expected, int given) {
-    if (expected != given) {
-      throw new Refused(
-          Cause.ARGUMENTS, "the program takes " + expected + " " + what + ", but got " + given);
-    }
-  }
-
-  Refused bad(int parameter, String problem) {
-    String name = program.program().header().parameters().get(parameter).name();
-    return new Refused(Cause.ARGUMENTS, "the argument for " + name + " " + problem);
   }
 }

@@ -86,6 +86,16 @@ public final class VerifiedProgram implements Verdict {
     }
   }
 
+  /** The {@link Instance#bound} alone, or 0 if the arguments give none. It checks no more. */
+  public long boundOf(List<Data> arguments, long startMs) {
+    try {
+      Inputs inputs = new Inputs(this, arguments, startMs);
+      return inputs.boundWith(inputs.fuel());
+    } catch (Refused _) {
+      return 0;
+    }
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof VerifiedProgram verified && hash.equals(verified.hash);

@@ -1,6 +1,5 @@
 package tollgate.validator.door;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,11 +11,10 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.protocol.Amount;
-import tollgate.protocol.Deployment;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Receipt;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 
@@ -26,9 +24,6 @@ final class Bookkeeper {
   private static final int PURSES_MIN = 1_000;
 
   private static final int NOT_RUN_MAX = 8_192;
-
-  /** So many entries' rows are fetched together, and are still in the cache when they are used. */
-  private static final int BATCH = 64;
 
   private final Gate gate;
   private final int genesisPurses;
@@ -47,10 +42,10 @@ final class Bookkeeper {
 
   /** An entry whose window has closed may be an old one, sent again to burden its payer. */
   void onOthersBlock(CheckedBlock block) {
-    gate.prefetch(block.entries());
-    for (Entry entry : block.entries()) {
-      if (entry.authorized().deployment().window().untilMs() >= executor.executedTimeMs()) {
-        gate.onEntered(unconfirmedClaimOf(entry), block.lane());
+    Packed entries = block.entries();
+    for (int i = 0; i < block.count(); i++) {
+      if (entries.untilMs(i) >= executor.executedTimeMs()) {
+        gate.onEntered(unconfirmedClaimOf(entries, i), block.lane());
       }
     }
   }
@@ -60,10 +55,10 @@ final class Bookkeeper {
     gate.onRun(cut.height(), cut.times().finalMicros());
     Review review = new Review(cut);
     cut.applied().receipts().forEach(review::take);
-    List<Entry> entries = new ArrayList<>(cut.applied().receipts().size());
-    cut.blocks().forEach(block -> entries.addAll(block.entries()));
-    for (int from = 0; from < entries.size(); from += BATCH) {
-      review.takeAll(entries.subList(from, Math.min(entries.size(), from + BATCH)));
+    for (CheckedBlock block : cut.blocks()) {
+      for (int i = 0; i < block.count(); i++) {
+        review.take(block.entries(), i);
+      }
     }
     // What is left ran later than its own cut.
     for (Hash id : review.ran.keySet()) {
@@ -104,23 +99,15 @@ final class Bookkeeper {
       }
     }
 
-    void takeAll(List<Entry> entries) {
-      gate.prefetch(entries);
-      for (Entry entry : entries) {
-        take(entry);
-      }
-    }
-
-    private void take(Entry entry) {
-      Hash id = entry.id();
+    void take(Packed entries, int index) {
+      Hash id = entries.id(index);
       Optional<Claim> flown =
           cut.applied().queue().putOff().contains(id)
               ? gate.onQueued(id)
               : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
       if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-        boolean isConfirmed =
-            flown.isPresent() && flown.get().payer().equals(entry.authorized().payer());
-        Claim claim = isConfirmed ? flown.get() : claimOf(entry);
+        boolean isConfirmed = flown.isPresent() && flown.get().payer().equals(entries.payer(index));
+        Claim claim = isConfirmed ? flown.get() : claimOf(entries, index);
         Receipt run = ran.remove(id);
         onJudged(claim, run, overdrawn.contains(id));
         if (run == null || claim.isDear()) {
@@ -172,20 +159,16 @@ final class Bookkeeper {
   }
 
   /** Anyone can claim to sign for an account, so until a cut agrees it counts as a stranger's. */
-  private Claim unconfirmedClaimOf(Entry entry) {
-    Claim claim = claimOf(entry);
-    return entry.authorized().deployment().intent().concernsOwners()
-        ? new Claim(claim.id(), claim.id(), claim.cost())
-        : claim;
+  private Claim unconfirmedClaimOf(Packed entries, int index) {
+    Claim claim = claimOf(entries, index);
+    return entries.concernsOwners(index) ? new Claim(claim.id(), claim.id(), claim.cost()) : claim;
   }
 
   /** Any lane can attach a program that the ledger has, so its payer is not charged for that. */
-  private Claim claimOf(Entry entry) {
-    Deployment deployment = entry.authorized().deployment();
+  private Claim claimOf(Packed entries, int index) {
     boolean isNew =
-        entry.attached() != null
-            && executor.ledger().flatMap(it -> it.program(deployment.programHash())).isEmpty();
-    long cost = Cost.of(deployment, entry.bytes(), entry.bound(), isNew);
-    return new Claim(entry.id(), entry.authorized().payer(), cost);
+        entries.programBytes(index) > 0
+            && executor.ledger().flatMap(it -> it.program(entries.program(index))).isEmpty();
+    return new Claim(entries.id(index), entries.payer(index), Cost.of(entries, index, isNew));
   }
 }

@@ -2,6 +2,7 @@ package tollgate.validator.door;
 
 import tollgate.codec.Bytes;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Receipt;
 
 /**
@@ -39,9 +40,22 @@ final class Cost {
    * @param bytes the size of its encoding, whose program counts only if it {@code isNew}
    */
   static long of(Deployment deployment, int bytes, long bound, boolean isNew) {
-    int programBytes = programBytes(deployment);
+    return of(deployment.signatureWeight(), bytes, programBytes(deployment), bound, isNew);
+  }
+
+  /** The same for an entry of a checked block. */
+  static long of(Packed entries, int index, boolean isNew) {
+    return of(
+        entries.signatureWeight(index),
+        entries.bytes(index),
+        entries.programBytes(index),
+        entries.bound(index),
+        isNew);
+  }
+
+  private static long of(int signatures, int bytes, int programBytes, long bound, boolean isNew) {
     return BASE
-        + PER_SIGNATURE * deployment.signatureWeight()
+        + PER_SIGNATURE * signatures
         + (bytes - programBytes) / BYTES_PER_UNIT
         + ofSteps(bound)
         + (isNew ? ofProgram(programBytes) : 0);

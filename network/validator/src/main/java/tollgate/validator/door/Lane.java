@@ -198,7 +198,9 @@ public final class Lane {
     }
     for (CheckedBlock block : cut.blocks()) {
       if (block.lane() == self) {
-        block.entries().forEach(entry -> ifPending(entry.id(), this::onLanded));
+        for (int i = 0; i < block.count(); i++) {
+          ifPending(block.entries().id(i), this::onLanded);
+        }
       }
     }
     ourDropsIn(cut).forEach((id, reason) -> ifPending(id, pending -> onDropped(pending, reason)));

@@ -14,10 +14,10 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Packed;
 import tollgate.state.Dropped;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 
@@ -55,11 +55,11 @@ final class Orphans {
     long dueHeight;
     long turnMicros;
 
-    Orphan(Entry entry, int lane, long keptMicros) {
-      this.id = entry.id();
+    Orphan(Packed entries, int index, int lane, long keptMicros) {
+      this.id = entries.id(index);
       this.lane = lane;
-      this.bytes = entry.authorized().deployment().toBytes();
-      this.untilMs = entry.authorized().deployment().window().untilMs();
+      this.bytes = entries.encoding(index);
+      this.untilMs = entries.untilMs(index);
       this.keptMicros = keptMicros;
     }
 
@@ -86,7 +86,7 @@ final class Orphans {
   }
 
   void onExecuted(Executed cut, Lane.Place place) {
-    cut.blocks().forEach(block -> block.contents().programs().forEach(this::keepProgram));
+    cut.blocks().forEach(block -> block.programs().forEach(this::keepProgram));
     Set<Hash> crowdedOut =
         cut.applied().dropped().stream()
             .filter(this::mayRunLater)
@@ -94,9 +94,11 @@ final class Orphans {
             .collect(Collectors.toSet());
     if (!crowdedOut.isEmpty() && place.isMember()) {
       for (CheckedBlock block : cut.blocks()) {
-        block.entries().stream()
-            .filter(it -> block.lane() != place.self() && crowdedOut.contains(it.id()))
-            .forEach(it -> keep(it, block.lane(), cut.height(), place));
+        for (int i = 0; block.lane() != place.self() && i < block.count(); i++) {
+          if (crowdedOut.contains(block.entries().id(i))) {
+            keep(block.entries(), i, block.lane(), cut.height(), place);
+          }
+        }
       }
     }
     if (!kept.isEmpty()) {
@@ -183,16 +185,16 @@ final class Orphans {
     return executor.ledger().flatMap(it -> it.program(program)).isPresent();
   }
 
-  private void keep(Entry entry, int lane, long height, Lane.Place place) {
-    Orphan orphan = kept.get(entry.id());
+  private void keep(Packed entries, int index, int lane, long height, Lane.Place place) {
+    Orphan orphan = kept.get(entries.id(index));
     if (orphan == null) {
-      long size = entry.bytes() + OVERHEAD_BYTES;
+      long size = entries.bytes(index) + OVERHEAD_BYTES;
       boolean isInShare =
           bytesByLane.getOrDefault(lane, 0L) + size <= BYTES_MAX / 2 / place.lanes();
       if (bytes + size > (isInShare ? BYTES_MAX : BYTES_MAX / 2)) {
         return;
       }
-      orphan = new Orphan(entry, lane, loop.nowMicros());
+      orphan = new Orphan(entries, index, lane, loop.nowMicros());
       kept.put(orphan.id, orphan);
       count(orphan, 1);
     }

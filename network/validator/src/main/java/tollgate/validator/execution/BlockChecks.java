@@ -1,7 +1,6 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -11,9 +10,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
@@ -26,8 +23,9 @@ import tollgate.host.Loop;
 import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
+import tollgate.protocol.Packed;
+import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
-import tollgate.validator.execution.CheckedBlock.Contents;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.rules.SwitchCertificate;
@@ -47,14 +45,14 @@ public final class BlockChecks {
   static final class Check {
     private final Block block;
     private final long arrivedMicros;
-    private @Nullable PackedBlock result;
+    private @Nullable CheckedBlock result;
 
     private Check(Block block, long arrivedMicros) {
       this.block = block;
       this.arrivedMicros = arrivedMicros;
     }
 
-    @Nullable PackedBlock result() {
+    @Nullable CheckedBlock result() {
       return result;
     }
   }
@@ -117,9 +115,7 @@ public final class BlockChecks {
     notYetFinal.put(block, check);
     List<Entry> vouched = own.remove(block.id().hash());
     if (vouched != null) {
-      keep(
-          check,
-          new CheckedBlock(block.lane(), vouched, new BitSet(0), Bytes.wrap(block.payload())));
+      check.result = CheckedBlock.of(block.lane(), Payload.in(block.payload()), vouched, 0);
     } else {
       early.add(check);
       earlyBytes += block.payload().length;
@@ -152,7 +148,8 @@ public final class BlockChecks {
   }
 
   public long costOf(Block block) {
-    return costs.of(block);
+    Check check = notYetFinal.get(block);
+    return costs.of(block, check == null ? null : check.result);
   }
 
   public void onDropped(Block block) {
@@ -183,11 +180,9 @@ public final class BlockChecks {
     return checks;
   }
 
-  /** Decodes the blocks of a cut that is about to run. Any thread may. */
-  List<CheckedBlock> unpack(List<PackedBlock> blocks, Workers workers) {
-    CheckedBlock[] unpacked = new CheckedBlock[blocks.size()];
-    workers.forEach(unpacked.length, i -> unpacked[i] = blocks.get(i).unpack(verdicts));
-    return List.of(unpacked);
+  /** Decodes the entries of a cut that is about to run. Any thread may. */
+  List<CheckedCut.Lane> unpack(FinalBlocks blocks, Workers workers) {
+    return blocks.unpack(verdicts, workers);
   }
 
   /** Forgets the checks of final cuts that will never be run. */
@@ -240,13 +235,14 @@ public final class BlockChecks {
       return;
     }
     List<Check> batch = new ArrayList<>();
+    List<Block> blocks = new ArrayList<>();
     for (int bytes = 0; bytes < BATCH_BYTES && !queue.isEmpty(); ) {
       Check check = queue.removeFirst();
       batch.add(check);
+      blocks.add(check.block);
       bytes += check.block.payload().length;
       earlyBytes -= isEarly ? check.block.payload().length : 0;
     }
-    List<Block> blocks = batch.stream().map(check -> check.block).toList();
     long pastMs = executedTimeMs.getAsLong();
     Signers asked = signers;
     loop.work(
@@ -261,21 +257,19 @@ public final class BlockChecks {
   }
 
   private List<CheckedBlock> perform(List<Block> blocks, Signers signers, long pastMs) {
-    Predicate<Block> isCertificate =
-        block ->
-            SwitchCertificate.isPayload(block.payload())
-                || ApprovedChange.isPayload(block.payload());
-    Iterator<CheckedBlock> others =
-        verdicts
-            .checkBlocks(blocks.stream().filter(isCertificate.negate()).toList(), loop.assistants())
-            .iterator();
+    List<Block> ofEntries = new ArrayList<>(blocks);
+    if (!ofEntries.removeIf(BlockChecks::isCertificate)) {
+      return verdicts.checkBlocks(blocks, loop.assistants());
+    }
+    Iterator<CheckedBlock> others = verdicts.checkBlocks(ofEntries, loop.assistants()).iterator();
     return blocks.stream()
-        .map(
-            block ->
-                isCertificate.test(block)
-                    ? checkCertificate(block, signers, pastMs)
-                    : others.next())
+        .map(it -> isCertificate(it) ? checkCertificate(it, signers, pastMs) : others.next())
         .toList();
+  }
+
+  private static boolean isCertificate(Block block) {
+    return SwitchCertificate.isPayload(block.payload())
+        || ApprovedChange.isPayload(block.payload());
   }
 
   private static CheckedBlock checkCertificate(Block block, Signers signers, long pastMs) {
@@ -284,44 +278,28 @@ public final class BlockChecks {
     }
     // A liar could otherwise have us verify an old one again and again, and never be held back.
     if (SwitchCertificate.hasExpired(block.payload(), pastMs)) {
-      return new CheckedBlock(block.lane(), List.of(), 0);
+      return new CheckedBlock(block.lane(), Packed.NONE, 0);
     }
-    SwitchCertificate valid =
-        SwitchCertificate.check(block.payload(), signers.committee()).orElse(null);
-    return new CheckedBlock(
-        block.lane(),
-        List.of(),
-        Contents.NONE,
-        CheckedBlock.first(valid == null ? 1 : 0),
-        valid,
-        null);
+    return SwitchCertificate.check(block.payload(), signers.committee())
+        .map(valid -> new CheckedBlock(block.lane(), valid))
+        .orElseGet(() -> new CheckedBlock(block.lane(), Packed.NONE, 1));
   }
 
   private static CheckedBlock checkChange(Block block, Signers signers) {
     try {
       ApprovedChange change = ApprovedChange.fromPayload(block.payload());
       Lineup next = change.verified(signers.committee(), signers.handovers());
-      return new CheckedBlock(
-          block.lane(),
-          List.of(),
-          Contents.NONE,
-          new BitSet(0),
-          null,
-          new CheckedBlock.Change(next, change.rulesMin()));
+      return new CheckedBlock(block.lane(), new CheckedBlock.Change(next, change.rulesMin()));
     } catch (MalformedException _) {
-      return new CheckedBlock(block.lane(), List.of(), 1);
+      return new CheckedBlock(block.lane(), Packed.NONE, 1);
     }
   }
 
-  private void keep(Check check, CheckedBlock checked) {
-    check.result = new PackedBlock(checked);
-    costs.onChecked(check.block, checked);
-  }
-
   private void finish(List<Check> batch, List<CheckedBlock> results) {
+    long nowMicros = loop.nowMicros();
     for (int i = 0; i < batch.size(); i++) {
-      keep(batch.get(i), results.get(i));
-      metrics.time(Stage.BLOCK_CHECK, loop.nowMicros() - batch.get(i).arrivedMicros);
+      batch.get(i).result = results.get(i);
+      metrics.time(Stage.BLOCK_CHECK, nowMicros - batch.get(i).arrivedMicros);
     }
     results.forEach(onChecked);
   }

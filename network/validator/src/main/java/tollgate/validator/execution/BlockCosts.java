@@ -1,11 +1,12 @@
 package tollgate.validator.execution;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Block;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Verdict;
 
 /**
@@ -18,31 +19,28 @@ final class BlockCosts {
 
   private final Map<Block, Long> known = new WeakHashMap<>();
 
-  /** Spares reading the block again. */
-  void onChecked(Block block, CheckedBlock checked) {
-    if (checked.invalidEntries() == 0) {
-      known.put(
-          block,
-          costOf(checked.entries().stream().map(it -> it.authorized().deployment()).toList()));
-    }
-  }
-
   /** A block that is not checked yet is read, with nothing verified. */
-  long of(Block block) {
-    return known.computeIfAbsent(block, BlockCosts::read);
+  long of(Block block, @Nullable CheckedBlock checked) {
+    return known.computeIfAbsent(
+        block,
+        _ ->
+            BYTES_PER_SIGNATURE
+                * (checked != null && checked.invalidEntries() == 0
+                    ? weightOf(checked.entries())
+                    : weightOf(Payload.in(block.payload()))));
   }
 
-  private static long read(Block block) {
-    List<Deployment> readable = new ArrayList<>();
-    for (byte[] entry : Verdicts.entriesOf(block)) {
-      if (Deployment.read(entry) instanceof Verdict.Valid<Deployment>(Deployment it)) {
-        readable.add(it);
+  private static long weightOf(Packed entries) {
+    return IntStream.range(0, entries.count()).map(entries::signatureWeight).sum();
+  }
+
+  private static long weightOf(Payload payload) {
+    long weight = 0;
+    for (int place = 0; place < payload.count(); place++) {
+      if (payload.read(place) instanceof Verdict.Valid<Deployment>(Deployment it)) {
+        weight += it.signatureWeight();
       }
     }
-    return costOf(readable);
-  }
-
-  private static long costOf(List<Deployment> entries) {
-    return BYTES_PER_SIGNATURE * entries.stream().mapToInt(Deployment::signatureWeight).sum();
+    return weight;
   }
 }

@@ -36,7 +36,7 @@ public record Certified(List<Executed> cuts, Votes votes) {
     for (Executed cut : cuts) {
       ran.addAll(EncodedReceipts.of(cut.applied().receipts(), Workers.NONE).programs());
       for (CheckedBlock block : cut.blocks()) {
-        attached.putAll(block.contents().programs());
+        attached.putAll(block.programs());
       }
     }
     Map<Hash, Bytes> found = new LinkedHashMap<>();

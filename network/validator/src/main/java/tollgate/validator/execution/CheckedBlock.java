@@ -1,6 +1,5 @@
 package tollgate.validator.execution;
 
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,76 +8,135 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.protocol.Lineup;
+import tollgate.protocol.Packed;
 import tollgate.validator.rules.SwitchCertificate;
 
 /**
- * A block's valid entries, decoded. An honest lane never has any others. It lives only as the block
- * is checked and as its cut runs, and is a {@link PackedBlock} in between.
- *
- * @param contents what is still wanted of the entries once their cut has run
- * @param invalid the places of the other entries, which no one may change
- * @param certificate a valid one, if the block holds that in place of entries
- * @param change the same, for a change of committee
+ * What a block's check found. Every limit on blocks counts bytes, and a lane chooses how much those
+ * decode to. So nothing decoded is kept.
  */
-public record CheckedBlock(
-    int lane,
-    List<Entry> entries,
-    Contents contents,
-    BitSet invalid,
-    @Nullable SwitchCertificate certificate,
-    @Nullable Change change) {
+public final class CheckedBlock {
   /** A lineup that a quorum has approved, and the first rules under which its block counts. */
-  public record Change(Lineup next, int rulesMin) {
-    Optional<Lineup> nextUnder(int rules) {
-      return rules >= rulesMin ? Optional.of(next) : Optional.empty();
+  record Change(Lineup next, int rulesMin) {}
+
+  private final int lane;
+  private final Packed entries;
+  private final int invalidEntries;
+
+  // Sums over the valid entries, so that no one need fetch their rows.
+  private final int count;
+  private final int bytes;
+  private final int programBytes;
+
+  private final @Nullable SwitchCertificate certificate;
+  private final @Nullable Change change;
+
+  private CheckedBlock(
+      int lane,
+      Packed entries,
+      int invalidEntries,
+      @Nullable SwitchCertificate certificate,
+      @Nullable Change change) {
+    this.lane = lane;
+    this.entries = entries;
+    this.invalidEntries = invalidEntries;
+    this.certificate = certificate;
+    this.change = change;
+    int all = 0;
+    int ofPrograms = 0;
+    count = entries.count();
+    for (int i = 0; i < count; i++) {
+      all += entries.bytes(i);
+      ofPrograms += entries.programBytes(i);
     }
+    bytes = all;
+    programBytes = ofPrograms;
+  }
+
+  public CheckedBlock(int lane, Packed entries, int invalidEntries) {
+    this(lane, entries, invalidEntries, null, null);
+  }
+
+  /** A block that holds a valid certificate in place of entries. */
+  CheckedBlock(int lane, SwitchCertificate certificate) {
+    this(lane, Packed.NONE, 0, certificate, null);
+  }
+
+  CheckedBlock(int lane, Change change) {
+    this(lane, Packed.NONE, 0, null, change);
   }
 
   /**
-   * How many entries are valid, their size, the bytes of the programs that they carry, and all as
-   * it came.
+   * Packs a payload's valid entries.
+   *
+   * @param entries from a place on, one for each of the payload's, or null if that is invalid
    */
-  public record Contents(int count, long bytes, Map<Hash, Bytes> programs, Bytes payload) {
-    static final Contents NONE = new Contents(0, 0, Map.of(), Bytes.EMPTY);
-
-    static Contents of(List<Entry> entries, Bytes payload) {
-      long bytes = 0;
-      Map<Hash, Bytes> programs = new LinkedHashMap<>(0);
-      for (Entry entry : entries) {
-        bytes += entry.bytes();
-        if (entry.attached() != null) {
-          programs.put(entry.attached().hash(), Bytes.wrap(entry.attached().bytes()));
-        }
+  static CheckedBlock of(int lane, Payload payload, List<@Nullable Entry> entries, int from) {
+    Packed.Builder valid = new Packed.Builder(payload.bytes(), payload.count());
+    for (int i = 0; i < payload.count(); i++) {
+      Entry entry = entries.get(from + i);
+      if (entry != null) {
+        valid.add(entry.authorized(), payload.offset(i), payload.length(i), entry.bound());
       }
-      return entries.isEmpty() ? NONE : new Contents(entries.size(), bytes, programs, payload);
     }
+    Packed packed = valid.build();
+    return new CheckedBlock(lane, packed, payload.count() - packed.count());
   }
 
-  public CheckedBlock(int lane, List<Entry> entries, int invalidEntries) {
-    this(lane, entries, first(invalidEntries), Bytes.EMPTY);
+  public int lane() {
+    return lane;
   }
 
-  CheckedBlock(int lane, List<Entry> entries, BitSet invalid, Bytes payload) {
-    this(lane, entries, Contents.of(entries, payload), invalid, null, null);
+  /** The valid ones. An honest lane never has any others. */
+  public Packed entries() {
+    return entries;
   }
 
-  static BitSet first(int count) {
-    BitSet places = new BitSet(count);
-    places.set(0, count);
-    return places;
+  /** How many entries are valid. */
+  public int count() {
+    return count;
+  }
+
+  /** Their size. */
+  public int bytes() {
+    return bytes;
   }
 
   public int invalidEntries() {
-    return invalid.cardinality();
+    return invalidEntries;
   }
 
-  CheckedBlock withoutEntries() {
-    return new CheckedBlock(lane, List.of(), contents, invalid, certificate, change);
+  int programBytes() {
+    return programBytes;
+  }
+
+  /** The programs that the valid entries carry, in their order. */
+  public Map<Hash, Bytes> programs() {
+    if (programBytes == 0) {
+      return Map.of();
+    }
+    Map<Hash, Bytes> programs = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      if (entries.programBytes(i) > 0) {
+        programs.put(entries.program(i), Bytes.wrap(entries.attached(i)));
+      }
+    }
+    return programs;
+  }
+
+  boolean isChange() {
+    return change != null;
+  }
+
+  boolean isSwitch() {
+    return certificate != null;
   }
 
   /** The lineup that it brings in after a checkpoint of these rules. */
   Optional<Lineup> nextUnder(int rules) {
-    return Optional.ofNullable(change).flatMap(it -> it.nextUnder(rules));
+    return change != null && rules >= change.rulesMin()
+        ? Optional.of(change.next())
+        : Optional.empty();
   }
 
   boolean switchesTo(int rules, long cutTimeMs) {

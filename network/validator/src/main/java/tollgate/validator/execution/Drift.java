@@ -44,10 +44,11 @@ public record Drift(Votes certified, List<Executed> suspects) {
     disk.syncNames();
   }
 
-  private static List<byte[]> entriesOf(CheckedBlock.Contents contents) {
-    return contents.count() == 0
+  /** With the invalid ones. */
+  private static List<byte[]> entriesOf(CheckedBlock block) {
+    return block.count() == 0
         ? List.of()
-        : Decoder.whole(contents.payload().array(), Payload::decode);
+        : Decoder.whole(block.entries().source(), Payload::decode);
   }
 
   private String report() {
@@ -58,7 +59,7 @@ public record Drift(Votes certified, List<Executed> suspects) {
     for (Executed cut : suspects.subList(0, Math.min(suspects.size(), CUTS_SHOWN_MAX))) {
       text.append("\n\ncomputed ").append(cut.checkpoint());
       for (CheckedBlock block : cut.blocks()) {
-        for (byte[] entry : entriesOf(block.contents())) {
+        for (byte[] entry : entriesOf(block)) {
           text.append("\nlane ").append(block.lane()).append(' ').append(hex.formatHex(entry));
         }
       }

@@ -34,12 +34,6 @@ public record Executed(
     return blocks.stream().anyMatch(block -> block.lane() == lane);
   }
 
-  /** Decoded deployments are much of what a collection copies, and no certificate needs them. */
-  public Executed withoutEntries() {
-    List<CheckedBlock> spent = blocks.stream().map(CheckedBlock::withoutEntries).toList();
-    return new Executed(anchor, spent, previous, applied, pinned, ending, times);
-  }
-
   public long height() {
     return checkpoint().height();
   }

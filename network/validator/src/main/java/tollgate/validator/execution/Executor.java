@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -55,35 +54,36 @@ public final class Executor {
     }
 
     Ready ready() {
-      return new Ready(
-          anchor,
-          checks.stream().map(check -> Objects.requireNonNull(check.result())).toList(),
-          finalMicros);
+      return new Ready(anchor, new FinalBlocks(checks), finalMicros);
     }
   }
 
-  private record Ready(Anchor anchor, List<PackedBlock> blocks, long finalMicros) {
+  private record Ready(Anchor anchor, FinalBlocks blocks, long finalMicros) {
     boolean isHelpedBy(Workers workers) {
-      return workers.helpWith(blocks.stream().mapToInt(PackedBlock::count).sum());
-    }
-
-    boolean mayEndEpoch() {
-      return blocks.stream().anyMatch(PackedBlock::isChange);
+      return workers.helpWith(blocks.count());
     }
 
     boolean mayGoInARow(Workers workers) {
       return isHelpedBy(workers)
-          && !mayEndEpoch()
-          && blocks.stream().mapToInt(PackedBlock::programBytes).sum() <= ROW_PROGRAM_BYTES_MAX
-          && blocks.stream().noneMatch(PackedBlock::isSwitch);
+          && !blocks.hasChange()
+          && blocks.programBytes() <= ROW_PROGRAM_BYTES_MAX
+          && !blocks.hasSwitch();
     }
-  }
 
-  /** Made on the worker, so that only the cuts that are running are decoded. */
-  private record Unpacked(Anchor anchor, List<CheckedBlock> blocks, long finalMicros) {
+    boolean switchesTo(int rules) {
+      return blocks.hasSwitch()
+          && blocks.all().stream().anyMatch(it -> it.switchesTo(rules, anchor.cut().timeMs()));
+    }
 
-    CheckedCut named(Hash hash) {
-      return new CheckedCut(anchor.height(), hash, anchor.cut().timeMs(), lanes(blocks));
+    @Nullable Ending endingUnder(int rules) {
+      if (!blocks.hasChange()) {
+        return null;
+      }
+      return blocks.all().stream()
+          .flatMap(block -> block.nextUnder(rules).stream())
+          .findFirst()
+          .map(next -> new Ending(next, anchor.cut().hash()))
+          .orElse(null);
     }
   }
 
@@ -240,7 +240,7 @@ public final class Executor {
       }
       List<Ready> row = takeRow();
       Ready first = row.getFirst();
-      closingHeight = first.mayEndEpoch() ? first.anchor().height() : 0;
+      closingHeight = first.blocks().hasChange() ? first.anchor().height() : 0;
       if (row.size() > 1) {
         runInARow(current, row);
       } else {
@@ -386,45 +386,40 @@ public final class Executor {
     waiting.clear();
   }
 
-  private static Optional<Ending> endingIn(Unpacked cut, int rules) {
-    return cut.blocks().stream()
-        .flatMap(block -> block.nextUnder(rules).stream())
-        .findFirst()
-        .map(next -> new Ending(next, cut.anchor().cut().hash()));
-  }
-
   private Workers workersFor(Ready cut) {
     return cut.isHelpedBy(loop.assistants()) ? loop.assistants() : Workers.NONE;
   }
 
-  private Unpacked unpack(Ready cut) {
-    return new Unpacked(
-        cut.anchor(), checks.unpack(cut.blocks(), workersFor(cut)), cut.finalMicros());
+  /** On the worker, so that only the cuts that are running are decoded. */
+  private CheckedCut unpack(Ready cut, Hash name) {
+    return new CheckedCut(
+        cut.anchor().height(),
+        name,
+        cut.anchor().cut().timeMs(),
+        checks.unpack(cut.blocks(), workersFor(cut)));
   }
 
-  private Executed execute(Run on, Ready ready) {
+  private Executed execute(Run on, Ready cut) {
     long begunMicros = loop.nowMicros();
-    Unpacked cut = unpack(ready);
     Checkpoint previous = on.ledger().checkpoint();
-    Ending ending = endingIn(cut, previous.rules()).orElse(null);
-    CheckedCut next = cut.named(ending == null ? cut.anchor().cut().hash() : ending.seal());
-    Workers workers = workersFor(ready);
+    Ending ending = cut.endingUnder(previous.rules());
+    CheckedCut next = unpack(cut, ending == null ? cut.anchor().cut().hash() : ending.seal());
+    Workers workers = workersFor(cut);
     Applied applied =
-        cut.blocks().stream().anyMatch(it -> it.switchesTo(previous.rules() + 1, next.timeMs()))
+        cut.switchesTo(previous.rules() + 1)
             ? on.ledger().switchRulesAndApply(next, workers)
             : on.ledger().apply(next, workers);
     return executed(on, cut, previous, applied, ending, begunMicros);
   }
 
   /** Each counts as begun when the one before was sealed, so their times add up to the job's. */
-  private List<Executed> execute(Run on, List<Ready> ready, Consumer<Executed> onSealed) {
+  private List<Executed> execute(Run on, List<Ready> row, Consumer<Executed> onSealed) {
     long begunMicros = loop.nowMicros();
-    List<Unpacked> row = ready.stream().map(this::unpack).toList();
     Checkpoint start = on.ledger().checkpoint();
     List<Executed> done = new ArrayList<>();
     on.ledger()
         .applyAll(
-            row.stream().map(cut -> cut.named(cut.anchor().cut().hash())).toList(),
+            row.stream().map(cut -> unpack(cut, cut.anchor().cut().hash())).toList(),
             loop.assistants(),
             applied -> {
               Checkpoint previous = done.isEmpty() ? start : done.getLast().checkpoint();
@@ -437,14 +432,14 @@ public final class Executor {
 
   private Executed executed(
       Run on,
-      Unpacked cut,
+      Ready cut,
       Checkpoint previous,
       Applied applied,
       @Nullable Ending ending,
       long begunMicros) {
     return new Executed(
         cut.anchor(),
-        cut.blocks(),
+        cut.blocks().all(),
         previous,
         applied,
         ending == null
@@ -471,19 +466,5 @@ public final class Executor {
     }
     runChecked();
     onExecuted.accept(executed);
-  }
-
-  private static List<CheckedCut.Lane> lanes(List<CheckedBlock> blocks) {
-    Map<Integer, List<CheckedCut.Entry>> byLane = new TreeMap<>();
-    for (CheckedBlock block : blocks) {
-      for (Entry entry : block.entries()) {
-        byLane
-            .computeIfAbsent(block.lane(), _ -> new ArrayList<>())
-            .add(new CheckedCut.Entry(entry.authorized(), entry.attached()));
-      }
-    }
-    return byLane.entrySet().stream()
-        .map(lane -> new CheckedCut.Lane(lane.getKey(), lane.getValue()))
-        .toList();
   }
 }

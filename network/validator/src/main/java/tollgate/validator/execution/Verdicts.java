@@ -1,17 +1,16 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.codec.Workers;
 import tollgate.consensus.Block;
@@ -21,9 +20,13 @@ import tollgate.crypto.Signatures;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Invalid;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Verdict;
+import tollgate.state.CheckedCut;
 
 /** Checks signatures and proofs, and remembers recent verdicts. Any thread may use it. */
 public final class Verdicts {
@@ -85,96 +88,99 @@ public final class Verdicts {
    */
   public List<Verdict<Entry>> checkAll(
       List<byte[]> encoded, IntFunction<Verdict<Deployment>> read, Workers workers) {
-    return checkAll(encoded, read, workers, Function.identity());
+    List<Verdict<Entry>> verdicts = new ArrayList<>(Collections.nCopies(encoded.size(), null));
+    checkEach(
+        encoded.size(),
+        read,
+        workers,
+        (signed, i) -> verdicts.set(i, withProgram(signed, encoded.get(i).length)));
+    return verdicts;
   }
 
-  private List<Verdict<Entry>> checkAll(
-      List<byte[]> encoded,
+  private void checkEach(
+      int count,
       IntFunction<Verdict<Deployment>> read,
       Workers workers,
-      Function<Entry, Entry> complete) {
-    int shares = Math.max(1, encoded.size() / SHARE_ENTRIES);
-    List<List<Verdict<Entry>>> results = new ArrayList<>(Collections.nCopies(shares, List.of()));
+      ObjIntConsumer<Verdict<Authorized>> taker) {
+    int shares = Math.max(1, count / SHARE_ENTRIES);
     workers.forEach(
         shares,
         share -> {
           int from = share * SHARE_ENTRIES;
-          int to = share == shares - 1 ? encoded.size() : from + SHARE_ENTRIES;
+          int to = share == shares - 1 ? count : from + SHARE_ENTRIES;
           List<Verdict<Deployment>> deployments = new ArrayList<>(to - from);
           for (int i = from; i < to; i++) {
             deployments.add(read.apply(i));
           }
-          List<Verdict<Entry>> verdicts = new ArrayList<>(to - from);
-          for (Verdict<Authorized> signed : Authorized.checkAll(deployments, domain, signatures)) {
-            int bytes = encoded.get(from + verdicts.size()).length;
-            verdicts.add(signed.then(good -> withProgram(good, bytes, complete)));
+          List<Verdict<Authorized>> signed = Authorized.checkAll(deployments, domain, signatures);
+          for (int i = from; i < to; i++) {
+            taker.accept(signed.get(i - from), i);
           }
-          results.set(share, verdicts);
         });
-    List<Verdict<Entry>> all = new ArrayList<>(encoded.size());
-    results.forEach(all::addAll);
-    return all;
   }
 
   List<CheckedBlock> checkBlocks(List<Block> blocks, Workers workers) {
-    List<List<byte[]>> contents = blocks.stream().map(Verdicts::entriesOf).toList();
-    List<byte[]> encoded = new ArrayList<>();
-    contents.forEach(encoded::addAll);
-    Iterator<Verdict<Entry>> verdicts =
-        checkAll(encoded, i -> Deployment.read(encoded.get(i)), workers, this::withBound)
-            .iterator();
-    List<CheckedBlock> checked = new ArrayList<>(blocks.size());
-    for (int i = 0; i < blocks.size(); i++) {
-      int count = contents.get(i).size();
-      List<Entry> valid = new ArrayList<>(count);
-      BitSet invalid = new BitSet(0);
-      for (int place = 0; place < count; place++) {
-        if (verdicts.next() instanceof Verdict.Valid<Entry>(Entry entry)) {
-          valid.add(entry);
-        } else {
-          invalid.set(place);
-        }
-      }
-      Block block = blocks.get(i);
-      checked.add(new CheckedBlock(block.lane(), valid, invalid, Bytes.wrap(block.payload())));
+    Payload[] payloads = new Payload[blocks.size()];
+    int[] firsts = new int[payloads.length + 1];
+    for (int i = 0; i < payloads.length; i++) {
+      payloads[i] = Payload.in(blocks.get(i).payload());
+      firsts[i + 1] = firsts[i] + payloads[i].count();
+    }
+    int[] blockOf = new int[firsts[payloads.length]];
+    for (int i = 0; i < payloads.length; i++) {
+      Arrays.fill(blockOf, firsts[i], firsts[i + 1], i);
+    }
+    @Nullable Entry[] entries = new Entry[blockOf.length];
+    checkEach(
+        entries.length,
+        i -> payloads[blockOf[i]].read(i - firsts[blockOf[i]]),
+        workers,
+        (signed, i) ->
+            entries[i] = withBound(signed, payloads[blockOf[i]].length(i - firsts[blockOf[i]])));
+    List<@Nullable Entry> all = Arrays.asList(entries);
+    List<CheckedBlock> checked = new ArrayList<>(payloads.length);
+    for (int i = 0; i < payloads.length; i++) {
+      checked.add(CheckedBlock.of(blocks.get(i).lane(), payloads[i], all, firsts[i]));
     }
     return checked;
   }
 
-  /** A payload that cannot be read counts as one invalid entry. */
-  static List<byte[]> entriesOf(Block block) {
-    try {
-      return Decoder.whole(block.payload(), Payload::decode);
-    } catch (MalformedException _) {
-      return List.of(new byte[0]);
-    }
+  /** Gives a valid entry back for its cut to run. */
+  CheckedCut.Entry unpack(Packed entries, int index) {
+    Authorized entry = entries.unpack(index);
+    boolean carries = entries.programBytes(index) > 0;
+    return new CheckedCut.Entry(entry, carries ? programIn(entry.deployment()).orThrow() : null);
   }
 
-  /** For the doors' books. Whether its program is at hand, or fits, is for its cut to say. */
-  private Entry withBound(Entry entry) {
-    Authorized authorized = entry.authorized();
+  /**
+   * Nothing, if it is invalid. The bound is for the doors' books. Whether its program is at hand,
+   * or fits, is for its cut to say.
+   */
+  private @Nullable Entry withBound(Verdict<Authorized> signed, int bytes) {
+    if (!(withProgram(signed, bytes) instanceof Verdict.Valid<Entry>(Entry entry))) {
+      return null;
+    }
+    Intent intent = entry.authorized().deployment().intent();
     VerifiedProgram program =
-        entry.attached() != null
-            ? entry.attached()
-            : kept.apply(authorized.deployment().programHash()).orElse(null);
-    return program != null
-            && Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(Admitted call)
-        ? entry.with(call)
-        : entry;
+        entry.attached() != null ? entry.attached() : kept.apply(intent.program()).orElse(null);
+    return program == null
+        ? entry
+        : new Entry(entry.authorized(), entry.attached(), bytes, Call.boundOf(intent, program));
   }
 
-  private Verdict<Entry> withProgram(
-      Authorized authorized, int bytes, Function<Entry, Entry> complete) {
-    Deployment deployment = authorized.deployment();
-    if (deployment.programBytes().isEmpty()) {
-      return new Verdict.Valid<>(complete.apply(new Entry(authorized, null, bytes)));
+  private Verdict<Entry> withProgram(Verdict<Authorized> signed, int bytes) {
+    if (signed instanceof Verdict.Valid<Authorized>(Authorized good)
+        && good.deployment().programSize() == 0) {
+      return new Verdict.Valid<>(new Entry(good, null, bytes));
     }
-    return programIn(deployment)
-        .then(good -> new Verdict.Valid<>(complete.apply(new Entry(authorized, good, bytes))));
+    return signed.then(
+        good ->
+            programIn(good.deployment())
+                .then(program -> new Verdict.Valid<>(new Entry(good, program, bytes))));
   }
 
   /** The verdict on the program whose bytes it carries. */
-  Verdict<VerifiedProgram> programIn(Deployment deployment) {
+  private Verdict<VerifiedProgram> programIn(Deployment deployment) {
     Bytes attached = deployment.programBytes().orElseThrow();
     Hash hash = Hash.of(attached.array());
     if (!hash.equals(deployment.programHash())) {

@@ -17,6 +17,7 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Verdict;
@@ -24,7 +25,6 @@ import tollgate.protocol.Window;
 import tollgate.state.Applied;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
-import tollgate.validator.execution.Entry;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.metrics.Metrics;
@@ -43,10 +43,11 @@ class LaneConductTest {
   @ParameterizedTest
   @EnumSource(Dropped.Reason.class)
   void nothingThatAClientCanSendGetsALaneHeldBack(Dropped.Reason reason) {
-    Entry largest = new Entry(signed(), null, Deployment.BYTES_MAX);
-    CheckedBlock block = new CheckedBlock(9, Collections.nCopies(50_000, largest), 0);
-    List<Dropped> dropped =
-        Collections.nCopies(50_000, new Dropped(9, largest.authorized(), reason));
+    Authorized entry = signed();
+    Packed.Builder largest = new Packed.Builder(new byte[Deployment.BYTES_MAX], 50_000);
+    Collections.nCopies(50_000, entry).forEach(it -> largest.add(it, 0, Deployment.BYTES_MAX, 0));
+    CheckedBlock block = new CheckedBlock(9, largest.build(), 0);
+    List<Dropped> dropped = Collections.nCopies(50_000, new Dropped(9, entry, reason));
     Hash none = Hash.ZERO;
     Checkpoint after =
         new Checkpoint(1, none, none, 0, none, none, 0, none, new Supply(0, 0, 0, 0));
@@ -59,8 +60,8 @@ class LaneConductTest {
 
   @Test
   void oneInvalidEntryGetsALaneHeldBackForAWhile() {
-    lane.onChecked(new CheckedBlock(1, List.of(), 1));
-    lane.onChecked(new CheckedBlock(2, List.of(), 0));
+    lane.onChecked(new CheckedBlock(1, Packed.NONE, 1));
+    lane.onChecked(new CheckedBlock(2, Packed.NONE, 0));
 
     world.runFor(LaneConduct.HOLD_MICROS - 1);
     assertThat(lane.conduct().heldBack()).containsExactly(1);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -19,6 +20,7 @@ import tollgate.protocol.CommitteeDifference;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Lineup;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 import tollgate.validator.metrics.Metrics;
@@ -60,11 +62,10 @@ class BlockChecksTest {
     world.runFor(MOMENT_MICROS);
 
     assertThat(all)
-        .extracting(check -> check.result().unpack(verdicts).invalidEntries())
+        .extracting(check -> check.result().invalidEntries())
         .containsExactly(1, 1, 0, 2, 1);
     assertThat(all)
-        .extracting(
-            check -> check.result().unpack(verdicts).entries().stream().map(Entry::id).toList())
+        .extracting(check -> idsIn(check.result().entries()))
         .containsExactly(
             List.of(first.id()), List.of(), List.of(), List.of(second.id(), first.id()), List.of());
   }
@@ -140,6 +141,12 @@ class BlockChecksTest {
     world.runFor(MOMENT_MICROS);
     assertThat(checked.getFirst().nextUnder(5)).isEmpty();
     assertThat(checked.getFirst().nextUnder(6)).contains(change.next());
+  }
+
+  private static List<Hash> idsIn(Packed entries) {
+    return IntStream.range(0, entries.count())
+        .mapToObj(i -> entries.unpack(i).deployment().intent().id())
+        .toList();
   }
 
   private static Deployment forge(Deployment real) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -17,10 +17,12 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.SigningKey;
 import tollgate.hostile.Family;
+import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
+import tollgate.state.CheckedCut;
 
 class VerdictsTest {
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
@@ -46,9 +48,11 @@ class VerdictsTest {
     for (int pass = 0; pass < 2; pass++) {
       CheckedBlock checked = check(payload);
       assertThat(checked.invalidEntries()).isEqualTo(4);
-      assertThat(checked.entries()).extracting(Entry::id).containsExactly(good.id(), good.id());
+      assertThat(unpack(checked))
+          .extracting(it -> it.authorized().id())
+          .containsExactly(good.id(), good.id());
       // A warm cache must not supply the program: only the ledger's table may.
-      assertThat(checked.entries())
+      assertThat(unpack(checked))
           .extracting(entry -> entry.attached() != null)
           .containsExactly(true, false);
     }
@@ -67,20 +71,21 @@ class VerdictsTest {
                     good.withoutProgram().toBytes())));
     Verdicts forgetful = new Verdicts(DOMAIN);
 
-    CheckedBlock unpacked = new PackedBlock(checked).unpack(forgetful);
+    List<CheckedCut.Entry> unpacked =
+        List.of(forgetful.unpack(checked.entries(), 0), forgetful.unpack(checked.entries(), 1));
 
     assertThat(forgetful.signaturesVerified()).isZero();
-    assertThat(unpacked.invalid().stream()).containsExactly(0, 2);
-    assertThat(unpacked.contents()).isEqualTo(checked.contents());
-    Function<Entry, List<Object>> found =
-        it ->
-            Arrays.asList(
-                Bytes.wrap(it.authorized().deployment().toBytes()),
-                it.attached(),
-                it.bytes(),
-                it.bound());
-    assertThat(unpacked.entries().stream().map(found))
-        .isEqualTo(checked.entries().stream().map(found).toList());
+    assertThat(List.of(checked.count(), checked.invalidEntries())).containsExactly(2, 2);
+    assertThat(checked.bytes())
+        .isEqualTo(good.toBytes().length + good.withoutProgram().toBytes().length);
+    assertThat(checked.programs())
+        .isEqualTo(Map.of(good.programHash(), good.programBytes().orElseThrow()));
+    assertThat(unpacked)
+        .extracting(it -> it.authorized().deployment().toBytes())
+        .containsExactly(good.toBytes(), good.withoutProgram().toBytes());
+    assertThat(unpacked)
+        .extracting(CheckedCut.Entry::attached)
+        .containsExactly(Admitted.program(good).orThrow(), null);
   }
 
   @Test
@@ -89,17 +94,26 @@ class VerdictsTest {
     byte[] later = Payload.of(List.of(entry));
     later[0]++;
 
-    assertThat(check(Payload.of(Collections.nCopies(Payload.ENTRIES_MAX, entry))).entries())
-        .hasSize(Payload.ENTRIES_MAX);
-    assertThat(check(Payload.of(Collections.nCopies(Payload.ENTRIES_MAX + 1, entry))))
-        .isEqualTo(new CheckedBlock(0, List.of(), 1));
-    assertThat(check(later)).isEqualTo(new CheckedBlock(0, List.of(), 1));
+    assertThat(check(Payload.of(Collections.nCopies(Payload.ENTRIES_MAX, entry))).count())
+        .isEqualTo(Payload.ENTRIES_MAX);
+    byte[] tooMany = Payload.of(Collections.nCopies(Payload.ENTRIES_MAX + 1, entry));
+    byte[] sound = Payload.of(List.of(entry, entry));
+    for (byte[] payload :
+        List.of(
+            tooMany,
+            later,
+            Arrays.copyOf(sound, sound.length - 1),
+            Arrays.copyOf(sound, sound.length + 1))) {
+      assertThat(check(payload))
+          .extracting(CheckedBlock::count, CheckedBlock::invalidEntries)
+          .containsExactly(0, 1);
+    }
   }
 
   @Test
   void aSignatureIsVerifiedOnceInWhateverFormOrBlockItComes() {
     List<byte[]> copies = List.of(good.toBytes(), good.withoutProgram().toBytes(), good.toBytes());
-    assertThat(check(Payload.of(copies)).entries()).hasSize(3);
+    assertThat(check(Payload.of(copies)).count()).isEqualTo(3);
     verdicts.check(good.withoutProgram().toBytes());
 
     assertThat(verdicts.signaturesVerified()).isOne();
@@ -108,14 +122,18 @@ class VerdictsTest {
   @Test
   void aBoundIsKnownOnlyIfItsProgramIsAtHand() {
     byte[] byHash = Payload.of(List.of(good.withoutProgram().toBytes()));
-    assertThat(check(byHash).entries().getFirst().bound()).isZero();
+    assertThat(check(byHash).entries().bound(0)).isZero();
 
-    Entry whole = check(Payload.of(List.of(good.toBytes()))).entries().getFirst();
-    verdicts.findProgramsWith(_ -> Optional.of(whole.attached()));
-    Entry named = check(byHash).entries().getFirst();
-    assertThat(named.attached()).isNull();
+    CheckedBlock whole = check(Payload.of(List.of(good.toBytes())));
+    CheckedCut.Entry entry = unpack(whole).getFirst();
+    verdicts.findProgramsWith(_ -> Optional.of(entry.attached()));
+    CheckedBlock named = check(byHash);
+    assertThat(unpack(named).getFirst().attached()).isNull();
 
-    assertThat(named.bound()).isEqualTo(whole.bound()).isPositive();
+    assertThat(named.entries().bound(0))
+        .isEqualTo(whole.entries().bound(0))
+        .isEqualTo(Admitted.check(entry.authorized(), entry.attached()).orThrow().bound())
+        .isPositive();
   }
 
   @Test
@@ -129,8 +147,8 @@ class VerdictsTest {
     Workers backwards =
         (count, job) -> IntStream.range(0, count).forEach(i -> job.accept(count - 1 - i));
 
-    assertThat(verdicts.checkBlocks(List.of(block), backwards).getFirst().entries())
-        .extracting(Entry::id)
+    assertThat(unpack(verdicts.checkBlocks(List.of(block), backwards).getFirst()))
+        .extracting(it -> it.authorized().deployment().intent().id())
         .isEqualTo(all.stream().map(Deployment::id).toList());
   }
 
@@ -141,6 +159,12 @@ class VerdictsTest {
             .purse(Purse.of(KEY.publicKey()))
             .build();
     return Deployment.unsigned(intent).signedBy(KEY).withProgram(Bytes.wrap(program));
+  }
+
+  private List<CheckedCut.Entry> unpack(CheckedBlock block) {
+    return IntStream.range(0, block.count())
+        .mapToObj(i -> verdicts.unpack(block.entries(), i))
+        .toList();
   }
 
   private CheckedBlock check(byte[] payload) {

@@ -2,6 +2,7 @@ package tollgate.sim.world;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tollgate.host.fake.FakeLoop;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Executed;
@@ -55,15 +56,12 @@ public record Speed(long cutMicros, long deploymentMicros, long signatureMicros,
     return switch (result) {
       case Optional<?> maybe -> maybe.map(this::microsFor).orElse(0L);
       case Executed cut ->
-          cutMicros
-              + deploymentMicros * cut.blocks().stream().mapToInt(it -> it.entries().size()).sum();
+          cutMicros + deploymentMicros * cut.blocks().stream().mapToInt(CheckedBlock::count).sum();
       case List<?> all when !all.isEmpty() && all.getFirst() instanceof CheckedBlock ->
           all.stream().mapToLong(this::microsFor).sum();
       case CheckedBlock block ->
           signatureMicros
-              * block.entries().stream()
-                  .mapToInt(it -> it.authorized().deployment().signatureWeight())
-                  .sum();
+              * IntStream.range(0, block.count()).map(block.entries()::signatureWeight).sum();
       case null, default -> 0;
     };
   }

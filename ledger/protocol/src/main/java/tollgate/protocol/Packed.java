@@ -1,0 +1,146 @@
+package tollgate.protocol;
+
+import java.util.Arrays;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+
+/**
+ * Authorized deployments as they lie in one array of bytes, with a row for each of what its check
+ * found. A row is half the size of the smallest deployment, whatever that decodes to.
+ */
+public final class Packed {
+  public static final Packed NONE = new Builder(new byte[0], 0).build();
+
+  private static final int ID = 0;
+  private static final int PAYER = 4;
+  private static final int UNTIL_MS = 8;
+  private static final int BOUND = 9;
+
+  /** Its offset, above its length. */
+  private static final int RANGE = 10;
+
+  /** The bytes of its program, above its signatures' weight and the bit for owners. */
+  private static final int SIZES = 11;
+
+  private static final int WORDS = 12;
+
+  private final byte[] source;
+  private final long[] rows;
+
+  private Packed(byte[] source, long[] rows) {
+    this.source = source;
+    this.rows = rows;
+  }
+
+  /** Collects the rows in order. */
+  public static final class Builder {
+    private final byte[] source;
+    private final long[] rows;
+    private int end;
+
+    /** No one may change the bytes. */
+    public Builder(byte[] source, int countMax) {
+      this.source = source;
+      this.rows = new long[WORDS * countMax];
+    }
+
+    /** Adds one whose encoding is that range of the bytes, with the fuel that it reserves. */
+    public void add(Authorized entry, int offset, int length, long bound) {
+      Deployment deployment = entry.deployment();
+      entry.id().write(rows, end + ID);
+      entry.payer().write(rows, end + PAYER);
+      rows[end + UNTIL_MS] = deployment.window().untilMs();
+      rows[end + BOUND] = bound;
+      rows[end + RANGE] = (long) offset << Integer.SIZE | length;
+      rows[end + SIZES] =
+          (long) deployment.programSize() << Integer.SIZE
+              | (long) deployment.signatureWeight() << 1
+              | (deployment.intent().concernsOwners() ? 1 : 0);
+      end += WORDS;
+    }
+
+    public Packed build() {
+      return new Packed(source, end == rows.length ? rows : Arrays.copyOf(rows, end));
+    }
+  }
+
+  /** The bytes that they lie in, which no one may change. */
+  public byte[] source() {
+    return source;
+  }
+
+  public int count() {
+    return rows.length / WORDS;
+  }
+
+  public Hash id(int index) {
+    return Hash.read(rows, WORDS * index + ID);
+  }
+
+  public Hash payer(int index) {
+    return Hash.read(rows, WORDS * index + PAYER);
+  }
+
+  /** The end of its window. */
+  public long untilMs(int index) {
+    return rows[WORDS * index + UNTIL_MS];
+  }
+
+  /** The fuel that it reserves, or 0 if its program was unknown or does not fit it. */
+  public long bound(int index) {
+    return rows[WORDS * index + BOUND];
+  }
+
+  /** The size of its encoding. */
+  public int bytes(int index) {
+    return (int) rows[WORDS * index + RANGE];
+  }
+
+  /** How much of that is a program. */
+  public int programBytes(int index) {
+    return (int) (rows[WORDS * index + SIZES] >>> Integer.SIZE);
+  }
+
+  /** As {@link Deployment#signatureWeight}. */
+  public int signatureWeight(int index) {
+    return (int) rows[WORDS * index + SIZES] >>> 1;
+  }
+
+  /** As {@link Intent#concernsOwners}. */
+  public boolean concernsOwners(int index) {
+    return (rows[WORDS * index + SIZES] & 1) != 0;
+  }
+
+  /** The hash of its program, whether or not it carries that. */
+  public Hash program(int index) {
+    return Intent.programIn(decoder(index));
+  }
+
+  /** A copy of the program that it carries, with which its encoding ends. */
+  public byte[] attached(int index) {
+    return last(programBytes(index), index);
+  }
+
+  /** A copy of its bytes. */
+  public byte[] encoding(int index) {
+    return last(bytes(index), index);
+  }
+
+  /** Decodes one again. Nothing is verified again, nor are its id and payer hashed. */
+  public Authorized unpack(int index) {
+    return Authorized.recall(Deployment.decode(decoder(index), id(index)), payer(index));
+  }
+
+  private int offset(int index) {
+    return (int) (rows[WORDS * index + RANGE] >>> Integer.SIZE);
+  }
+
+  private Decoder decoder(int index) {
+    return new Decoder(source, offset(index), bytes(index));
+  }
+
+  private byte[] last(int length, int index) {
+    int end = offset(index) + bytes(index);
+    return Arrays.copyOfRange(source, end - length, end);
+  }
+}
