@@ -15,6 +15,8 @@ final class Cache extends Sweep {
   /** A full cache keeps one in so many of the pages that it loads, and so soon has any hot one. */
   private static final int ADMISSION_ODDS = 16;
 
+  final Shortcuts shortcuts = new Shortcuts();
+
   private final Storage storage;
 
   // Threads may load at once, each in its own subtree. A race on this only moves the odds.
@@ -90,6 +92,7 @@ final class Cache extends Sweep {
 
   /** Evicts down to the limit. No hash may be stale. */
   void trim(Branch root) {
+    shortcuts.fit(root, storage.cacheBytes());
     if (hasVisitors) {
       dismissVisitors(root);
       hasVisitors = false;
@@ -128,6 +131,7 @@ final class Cache extends Sweep {
     if (!child.isSaved()) {
       child.save(storage.log());
     }
+    shortcuts.drop(child);
     parent.unload(index);
     grow(-child.heapBytes());
   }

@@ -19,6 +19,14 @@ final class Page extends Node {
 
   private static final int ALL_QUARTERS = (1 << FAN_OUT) - 1;
 
+  private static final long ALL_MARKS = -1;
+  private static final int LINE_BYTES = 64;
+
+  /** How far from its guessed place a purse, or the rest of its leaf, is likely to lie. */
+  private static final int PURSE_REACH_LINES = 2;
+
+  private static final int LEAF_REACH_LINES = 5;
+
   final Section section;
   final int depth;
 
@@ -27,6 +35,12 @@ final class Page extends Node {
 
   /** A bit for each of those hashes that is out of date. */
   int staleQuarters = ALL_QUARTERS;
+
+  /** The start of any key that belongs here, once it has been listed among {@link Shortcuts}. */
+  int prefix;
+
+  /** It has at least the {@link #marksOf marks} of each record, so most that it lacks show here. */
+  private long marks = ALL_MARKS;
 
   Page(Section section, int depth) {
     this(section, depth, new byte[0], 0);
@@ -81,6 +95,7 @@ final class Page extends Node {
     Page twin = new Page(section, depth, Arrays.copyOf(body, length), childCount());
     System.arraycopy(quarters, 0, twin.quarters, 0, quarters.length);
     twin.staleQuarters = staleQuarters;
+    twin.marks = marks;
     return withLinksCopiedTo(twin);
   }
 
@@ -88,6 +103,48 @@ final class Page extends Node {
     return section == Section.PURSES
         ? at + Entry.PURSE_BYTES
         : at + Entry.BLOB_AT + Entry.inlineBytes(Entry.blobBytes(body, at));
+  }
+
+  /** If not, it lacks the key. This reads none of its entries, and needs no lock. */
+  boolean mayHold(Hash key) {
+    long wanted = marksOf(key.w0());
+    return (marks & wanted) == wanted;
+  }
+
+  /** Brings into the processor's cache what finding a key reads. It needs no lock. */
+  int touchToRead(Hash key) {
+    return touch(key, PURSE_REACH_LINES);
+  }
+
+  /** The same for what changing the key reads, and then hashing it. */
+  int touchToChange(Hash key) {
+    return touch(key, LEAF_REACH_LINES);
+  }
+
+  private int touch(Hash key, int reachLines) {
+    byte[] bytes = body;
+    int last = Math.min(length, bytes.length) - 1;
+    if (last < 0) {
+      return 0;
+    }
+    int sum = 0;
+    if (section == Section.RECORDS) {
+      for (int at = last; at >= 0; at -= LINE_BYTES) {
+        sum += bytes[last - at];
+      }
+      return sum + bytes[last];
+    }
+    // It makes the same number of loads each time, since a wrong guess at a loop's end stops all.
+    int at = guess(key);
+    for (int line = -reachLines; line <= reachLines; line++) {
+      sum += bytes[Math.min(Math.max(at + line * LINE_BYTES, 0), last)];
+    }
+    return sum;
+  }
+
+  /** Two bits of a word, chosen by the end of a key's first word. */
+  private static long marksOf(long firstWord) {
+    return 1L << firstWord | 1L << (firstWord >>> 6);
   }
 
   /** The key's entry, or if it is absent, -1 minus the offset that it would take. */
@@ -109,7 +166,7 @@ final class Page extends Node {
    * Where to begin the search for a key. Keys are spread evenly and purses are all of one size, so
    * a purse is seldom three entries away. A record can only be reached from the start.
    */
-  int guess(Hash key) {
+  private int guess(Hash key) {
     return guess(key.w0() << (2 * depth) >>> Integer.SIZE);
   }
 
@@ -185,6 +242,7 @@ final class Page extends Node {
     return Part.kindOrdinal(body, at + Entry.BLOB_AT);
   }
 
+  /** It also forgets the marks of records that have gone. */
   long summary() {
     if (section == Section.PURSES) {
       return Summary.of(length, length / Entry.PURSE_BYTES, 0);
@@ -192,11 +250,14 @@ final class Page extends Node {
     int weight = 0;
     int count = 0;
     int kinds = 0;
+    long found = 0;
     for (int at = 0; at < length; at = next(at)) {
       weight += Chunk.ENTRY_WEIGHT + Entry.blobBytes(body, at);
       kinds |= 1 << kindAt(at);
+      found |= marksOf(Words.get(body, at));
       count++;
     }
+    marks = found;
     return Summary.of(weight, count, kinds);
   }
 
@@ -243,6 +304,7 @@ final class Page extends Node {
     for (int i = 0; i < links; i++) {
       copyLink(childCount() - links + i, from, firstLink + i);
     }
+    marks = ALL_MARKS;
     splice(length, 0, end - start);
     System.arraycopy(from.body, start, body, length - (end - start), end - start);
   }
@@ -296,6 +358,7 @@ final class Page extends Node {
   private void put(int at, int replacedBytes, Entry entry) {
     splice(at, replacedBytes, entry.bytes().length);
     System.arraycopy(entry.bytes(), 0, body, at, entry.bytes().length);
+    marks |= marksOf(Words.get(body, at));
     if (entry.payload() != null) {
       spliceLinks(childrenBefore(at), 0, 1);
       attach(childrenBefore(at), entry.payload());

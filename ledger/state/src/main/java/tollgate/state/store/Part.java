@@ -74,7 +74,7 @@ record Part(RecordKind kind, Hash key, int number) {
     Part part = new Part(kind, key, 0);
     Hash treeKey = part.treeKey();
     Page page = pages.apply(treeKey);
-    int at = page == null ? -1 : page.find(treeKey);
+    int at = page == null || !page.mayHold(treeKey) ? -1 : page.find(treeKey);
     if (page == null || at < 0) {
       return null;
     }

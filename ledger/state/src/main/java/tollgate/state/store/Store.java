@@ -6,6 +6,7 @@ import static tollgate.state.store.Section.RECORDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,9 @@ import tollgate.protocol.StateTree;
 public final class Store {
   @SuppressWarnings("ArrayRecordComponent")
   private record Piece(Hash key, int number, byte[] blob) {}
+
+  /** A smaller job takes less time than handing it out. */
+  private static final int GLANCES_IN_A_JOB = 4;
 
   private final Storage storage;
   private final Cache cache;
@@ -472,23 +476,34 @@ public final class Store {
     return tree.root();
   }
 
-  /**
-   * Shows the page of each key that has one, perhaps twice. The caller must then prefer what is
-   * deferred.
-   */
+  /** Shows the page of each key that it may hold. The caller must then prefer what is deferred. */
   private void read(Section section, Hash[] keys, Workers workers, ObjIntConsumer<Page> reader) {
-    if (!isSealed && Glance.at(tree.root(), section, keys, reader)) {
-      return;
+    long[] onDisk = new long[Math.ceilDiv(keys.length, Glance.TOGETHER)];
+    workers.forEachRange(
+        onDisk.length,
+        GLANCES_IN_A_JOB,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
+            onDisk[i] =
+                new Glance(tree, section, keys, i * Glance.TOGETHER, !isSealed).show(reader);
+          }
+        });
+    for (long some : onDisk) {
+      if (some != 0) {
+        load(section, keys, BitSet.valueOf(onDisk).stream().toArray(), workers, reader);
+        return;
+      }
     }
+  }
+
+  /** The same for the keys at some indexes, wherever their pages are. */
+  private void load(
+      Section section, Hash[] keys, int[] indexes, Workers workers, ObjIntConsumer<Page> reader) {
     awaitSeal();
-    if (keys.length > 1) {
-      new Batch(tree, cache, new SortedKeys(section, keys, height, null)).read(workers, reader);
-      return;
-    }
-    Page page = keys.length == 0 ? null : tree.pageOf(section, keys[0]);
-    if (page != null) {
-      reader.accept(page, 0);
-    }
+    Hash[] chosen = new Hash[indexes.length];
+    Arrays.setAll(chosen, i -> keys[indexes[i]]);
+    new Batch(tree, cache, new SortedKeys(section, chosen, height, null))
+        .read(workers, (page, i) -> reader.accept(page, indexes[i]));
   }
 
   private Writer writer() {

@@ -53,7 +53,17 @@ final class Tree {
   }
 
   @Nullable Page pageOf(Section section, Hash key) {
-    return pageOf(root, section, key, throughCache);
+    Page page = cache.shortcuts.find(section, key);
+    if (page != null) {
+      Cache.noteUse(page);
+    } else if ((page = pageOf(root, section, key, throughCache)) != null) {
+      cache.shortcuts.add(key, page);
+    }
+    return page;
+  }
+
+  Shortcuts shortcuts() {
+    return cache.shortcuts;
   }
 
   /** Lets a caller change the page where a key belongs. */
@@ -78,6 +88,7 @@ final class Tree {
   void fit(Branch parent, int slot, Page page, int bytesBefore) {
     Node fitted = page.fitted();
     if (fitted instanceof Branch split) {
+      cache.shortcuts.drop(page);
       split.dateStale(parent.changedHeightOf(slot));
     }
     parent.attach(slot, fitted);
@@ -104,6 +115,7 @@ final class Tree {
   /** Goes back to a root that is still {@linkplain #freeze frozen}. */
   void goBackTo(Branch frozenRoot) {
     root = frozenRoot;
+    cache.shortcuts.dropAll();
     cache.grow(Cache.loadedBytes(root) - root.heapBytes() - cache.bytes());
   }
 
@@ -124,6 +136,7 @@ final class Tree {
   private Node rewrite(Node parent, int index, Node child) {
     Node written = writable(child);
     if (written != child) {
+      cache.shortcuts.drop(child);
       parent.attach(index, written);
       cache.grow(written.heapBytes() - child.heapBytes());
     }
@@ -184,7 +197,10 @@ final class Tree {
         branch.attach(digit, child);
       }
       hasher.describe(branch, digit, (Page) child);
-      cache.grow(child.length == 0 ? -child.heapBytes() : 0);
+      if (child.length == 0) {
+        cache.shortcuts.drop(child);
+        cache.grow(-child.heapBytes());
+      }
     }
   }
 
@@ -204,6 +220,7 @@ final class Tree {
       if (child instanceof Branch below) {
         gather(below, into);
       } else if (child instanceof Page page) {
+        cache.shortcuts.drop(page);
         into.append(page, 0, page.length);
       }
     }

@@ -2,6 +2,7 @@ package tollgate.state.store;
 
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 
 /**
  * Goes down to the pages of some keys, one level at a time and through each node once, so that the
@@ -11,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walk {
   private static final int LINE_BYTES = 64;
-
-  /** How far from its guessed place a purse, or the rest of its leaf, is likely to lie. */
-  private static final int PURSE_REACH_LINES = 2;
-
-  private static final int LEAF_REACH_LINES = 5;
 
   /** Children of branches, each with the range of the keys that lie below it. */
   private static final class Links {
@@ -90,6 +86,7 @@ final class Walk {
           visitor.accept(page, keys.indexAt(at));
         }
       }
+      cache.shortcuts.add(keys.keyAt(toPages.froms[i]), page);
       if (isToChange) {
         tree.fit(toPages.parents[i], toPages.slots[i], page, bytesBefore);
       }
@@ -127,8 +124,7 @@ final class Walk {
       }
     }
     for (int i = 0; isToChange && i < links.count; i++) {
-      byte[] body = links.parents[i].body;
-      sum += body[0] + body[LINE_BYTES] + body[2 * LINE_BYTES] + body[Branch.BYTES - 1];
+      sum += touch(links.parents[i].body);
     }
     loaded += sum;
   }
@@ -157,35 +153,17 @@ final class Walk {
     int sum = 0;
     for (int i = 0; i < toPages.count; i++) {
       Page page = pages[i];
-      sum += page.body.length + (isToChange ? touch(page.quarters, Branch.HASHED_BYTES) : 0);
+      sum += page.body.length + (isToChange ? touch(page.quarters) : 0);
     }
     for (int i = 0; i < toPages.count; i++) {
-      Page page = pages[i];
-      if (page.length > 0) {
-        sum +=
-            keys.section == Section.RECORDS
-                ? touch(page.body, page.length)
-                : touchAround(page, page.guess(keys.keyAt(toPages.froms[i])));
-      }
+      Hash key = keys.keyAt(toPages.froms[i]);
+      sum += isToChange ? pages[i].touchToChange(key) : pages[i].touchToRead(key);
     }
     loaded += sum;
   }
 
-  /** It makes the same number of loads each time, since a wrong guess at a loop's end stops all. */
-  private int touchAround(Page page, int at) {
-    int reach = isToChange ? LEAF_REACH_LINES : PURSE_REACH_LINES;
-    int sum = 0;
-    for (int line = -reach; line <= reach; line++) {
-      sum += page.body[Math.min(Math.max(at + line * LINE_BYTES, 0), page.length - 1)];
-    }
-    return sum;
-  }
-
-  private static int touch(byte[] bytes, int length) {
-    int sum = bytes[length - 1];
-    for (int at = 0; at < length; at += LINE_BYTES) {
-      sum += bytes[at];
-    }
-    return sum;
+  /** Of a branch's body, or a page's quarters. */
+  private static int touch(byte[] hashes) {
+    return hashes[0] + hashes[LINE_BYTES] + hashes[2 * LINE_BYTES] + hashes[hashes.length - 1];
   }
 }
