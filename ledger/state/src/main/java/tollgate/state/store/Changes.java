@@ -2,6 +2,7 @@ package tollgate.state.store;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import tollgate.codec.EvenSort;
 import tollgate.codec.Hash;
 
 /**
@@ -75,7 +76,7 @@ final class Changes {
 
   /** Sorts them by key, leaves out those that the next one replaces, and counts the rest. */
   int merge() {
-    Arrays.sort(order, 0, count);
+    EvenSort.sort(order, count);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       if (i + 1 == count || !haveOneKey(i, i + 1)) {

@@ -1,7 +1,7 @@
 package tollgate.state.store;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.EvenSort;
 import tollgate.codec.Hash;
 
 /** A batch's keys in their order, in which those of any subtree are a range. */
@@ -25,7 +25,7 @@ final class SortedKeys {
     for (int i = 0; i < keys.length; i++) {
       order[i] = keys[i].w0() >>> (Long.SIZE - 2 * PACKED_DIGITS) << Integer.SIZE | i;
     }
-    Arrays.sort(order);
+    EvenSort.sort(order, order.length);
     for (int next = 1; next < order.length; next++) {
       for (int at = next; at > 0 && isMisplaced(at); at--) {
         long moved = order[at];

@@ -2,7 +2,11 @@ package tollgate.validator.files;
 
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
+import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 
@@ -19,6 +23,12 @@ public final class FramedFile implements AutoCloseable {
 
   /** A large backlog of dirty pages would delay the syncs that votes wait for. */
   public static final int UNSYNCED_BYTES_MAX = 1 << 20;
+
+  /** Frames that are added together are written once they have so much. */
+  private static final int WRITE_BYTES = 64 << 10;
+
+  private static final int SPARE_BYTES_MAX = 1 << 20;
+  private static final ThreadLocal<Encoder> SPARE = ThreadLocal.withInitial(Encoder::new);
 
   private final Disk disk;
   private final String name;
@@ -58,10 +68,57 @@ public final class FramedFile implements AutoCloseable {
 
   /** Adds a frame and returns its offset. */
   public long append(byte[] content) {
-    long offset = size;
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + content.length);
-    write(frame.putInt(content.length).putInt(checksum(offset, content)).put(content).array());
-    return offset;
+    return appendAll(1, (out, _) -> out.raw(content))[0];
+  }
+
+  /**
+   * Adds some frames in few writes, and returns their offsets.
+   *
+   * @param content writes the one of a number, after what the encoder has. It must use no file
+   */
+  public long[] appendAll(int count, ObjIntConsumer<Encoder> content) {
+    long[] offsets = new long[count];
+    Encoder out = SPARE.get().reset();
+    for (int i = 0; i < count; i++) {
+      int start = out.size();
+      long offset = size + start;
+      offsets[i] = offset;
+      content.accept(out.fixed64(0), i);
+      out.writeTo((bytes, end) -> writeHeader(bytes, start, end, offset));
+      if (out.size() >= WRITE_BYTES || i == count - 1) {
+        if (out.size() > SPARE_BYTES_MAX) {
+          SPARE.remove();
+        }
+        out.writeTo(this::write);
+        out.reset();
+      }
+    }
+    return offsets;
+  }
+
+  private static void writeHeader(byte[] bytes, int start, int end, long offset) {
+    int length = end - start - HEADER_BYTES;
+    ByteBuffer.wrap(bytes, start, HEADER_BYTES)
+        .putInt(length)
+        .putInt(checksum(offset, bytes, start + HEADER_BYTES, length));
+  }
+
+  /** So many frames in a row, in one read. They lie within so many bytes. */
+  public List<ByteBuffer> readAll(long firstOffset, int count, long bytesMax) {
+    requireWhole(firstOffset >= 0 && firstOffset <= size && bytesMax >= 0);
+    byte[] bytes = bytesAt(firstOffset, Math.toIntExact(Math.min(bytesMax, size - firstOffset)));
+    List<ByteBuffer> frames = new ArrayList<>();
+    for (ByteBuffer in = ByteBuffer.wrap(bytes); frames.size() < count; ) {
+      long offset = firstOffset + in.position();
+      requireWhole(in.remaining() >= HEADER_BYTES);
+      int length = in.getInt();
+      int checksum = in.getInt();
+      requireWhole(length >= 0 && length <= in.remaining());
+      requireWhole(checksum == checksum(offset, bytes, in.position(), length));
+      frames.add(in.slice(in.position(), length));
+      in.position(in.position() + length);
+    }
+    return frames;
   }
 
   public byte[] read(long offset) {
@@ -70,7 +127,7 @@ public final class FramedFile implements AutoCloseable {
     int length = header.getInt();
     requireWhole(length >= 0 && length <= size - offset - HEADER_BYTES);
     byte[] content = bytesAt(offset + HEADER_BYTES, length);
-    requireWhole(header.getInt() == checksum(offset, content));
+    requireWhole(header.getInt() == checksum(offset, content, 0, length));
     return content;
   }
 
@@ -114,7 +171,7 @@ public final class FramedFile implements AutoCloseable {
 
   /** Makes the file durable under its name less {@link #UNSEALED}, and closes it. */
   public void seal(byte[] directory) {
-    write(ByteBuffer.allocate(Long.BYTES).putLong(append(directory)).array());
+    write(ByteBuffer.allocate(Long.BYTES).putLong(append(directory)).array(), Long.BYTES);
     file.sync();
     file.close();
     disk.rename(name, name.substring(0, name.length() - UNSEALED.length()));
@@ -140,20 +197,20 @@ public final class FramedFile implements AutoCloseable {
     }
   }
 
-  private void write(byte[] bytes) {
-    file.append(bytes);
-    size += bytes.length;
-    unsyncedBytes += bytes.length;
+  private void write(byte[] bytes, int length) {
+    file.append(bytes, length);
+    size += length;
+    unsyncedBytes += length;
     if (unsyncedBytes >= UNSYNCED_BYTES_MAX) {
       sync();
     }
   }
 
   /** Covers the offset, and is never zero for zeros, which is what a torn write often leaves. */
-  private static int checksum(long offset, byte[] content) {
+  private static int checksum(long offset, byte[] bytes, int from, int length) {
     CRC32C crc = new CRC32C();
     crc.update(ByteBuffer.allocate(Long.BYTES).putLong(~offset).array());
-    crc.update(content);
+    crc.update(bytes, from, length);
     return (int) crc.getValue() | 1;
   }
 

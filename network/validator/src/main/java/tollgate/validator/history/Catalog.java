@@ -3,12 +3,13 @@ package tollgate.validator.history;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -81,13 +82,24 @@ final class Catalog {
     return volumes.values();
   }
 
-  /** A block's entries, less those of forgotten volumes. */
-  long[] liveEntries(long block) {
+  /** The entries of up to so many blocks, less those of forgotten volumes. */
+  long[] liveEntries(long firstBlock, int blocksMax) {
+    int blockCount = (int) Math.min(blocksMax, blocks - firstBlock);
+    List<ByteBuffer> read;
     try (FramedFile file = FramedFile.replaceable(disk, name)) {
-      return LongStream.of(read(file, block))
-          .filter(entry -> volumes.containsKey(entry & SERIAL_MAX))
-          .toArray();
+      read = file.readAll(firstBlock * BLOCK_BYTES, blockCount, blockCount * BLOCK_BYTES);
     }
+    BitSet kept = new BitSet();
+    volumes.keySet().forEach(serial -> kept.set(Math.toIntExact(serial)));
+    long[] entries = new long[read.stream().mapToInt(it -> it.remaining() / Long.BYTES).sum()];
+    int count = 0;
+    for (ByteBuffer block : read) {
+      while (block.remaining() >= Long.BYTES) {
+        entries[count] = block.getLong();
+        count += kept.get((int) (entries[count] & SERIAL_MAX)) ? 1 : 0;
+      }
+    }
+    return count == entries.length ? entries : Arrays.copyOf(entries, count);
   }
 
   List<Volume> volumesWith(Hash topic) {

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import tollgate.host.Disk;
 import tollgate.validator.files.FramedFile;
 
@@ -23,8 +22,9 @@ final class CatalogWriter {
       this.read = read;
     }
 
-    private boolean hasNext() {
-      return at < entries.length || refill();
+    /** One less than its next entry, so that {@link #ENDED} is above all. */
+    private long rank() {
+      return at < entries.length || refill() ? entries[at] - 1 : ENDED;
     }
 
     private boolean refill() {
@@ -34,14 +34,15 @@ final class CatalogWriter {
       }
       return at < entries.length;
     }
-
-    private long peek() {
-      return entries[at];
-    }
   }
+
+  private static final long ENDED = Long.MAX_VALUE;
+  private static final int BLOCKS_IN_A_WRITE = 16;
 
   private final FramedFile file;
   private final Source[] sources;
+  private final ByteBuffer merged =
+      ByteBuffer.allocate(BLOCKS_IN_A_WRITE * Catalog.BLOCK_ENTRIES * Long.BYTES);
   private long blocks;
 
   CatalogWriter(Disk disk, long number, List<Source> sources) {
@@ -50,17 +51,23 @@ final class CatalogWriter {
   }
 
   /** Writes up to so many blocks, and says whether that was all. */
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
   boolean write(int blocksMax) {
-    for (int i = 0; i < blocksMax; i++) {
-      ByteBuffer block = ByteBuffer.allocate(Catalog.BLOCK_ENTRIES * Long.BYTES);
-      for (Source next = least(); next != null && block.hasRemaining(); next = least()) {
-        block.putLong(next.entries[next.at++]);
-      }
-      if (block.position() == 0) {
+    int blockBytes = Catalog.BLOCK_ENTRIES * Long.BYTES;
+    for (int left = blocksMax; left > 0; left -= BLOCKS_IN_A_WRITE) {
+      merged.clear().limit(Math.min(left, BLOCKS_IN_A_WRITE) * blockBytes);
+      merge();
+      int bytes = merged.position();
+      int count = Math.ceilDiv(bytes, blockBytes);
+      file.appendAll(
+          count,
+          (out, i) ->
+              out.raw(
+                  merged.array(), i * blockBytes, Math.min(blockBytes, bytes - i * blockBytes)));
+      blocks += count;
+      if (merged.hasRemaining()) {
         return true;
       }
-      file.append(Arrays.copyOf(block.array(), block.position()));
-      blocks++;
     }
     return false;
   }
@@ -73,13 +80,22 @@ final class CatalogWriter {
     file.delete();
   }
 
-  private @Nullable Source least() {
-    Source least = null;
-    for (Source source : sources) {
-      if (source.hasNext() && (least == null || source.peek() < least.peek())) {
-        least = source;
+  /** Fills the buffer, unless the sources end first. */
+  private void merge() {
+    long[] ranks = Arrays.stream(sources).mapToLong(Source::rank).toArray();
+    while (merged.hasRemaining()) {
+      int least = 0;
+      long leastRank = ranks[0];
+      for (int i = 1; i < ranks.length; i++) {
+        least = ranks[i] < leastRank ? i : least;
+        leastRank = Math.min(leastRank, ranks[i]);
       }
+      if (leastRank == ENDED) {
+        return;
+      }
+      merged.putLong(leastRank + 1);
+      sources[least].at++;
+      ranks[least] = sources[least].rank();
     }
-    return least;
   }
 }

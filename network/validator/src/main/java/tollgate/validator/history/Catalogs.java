@@ -3,6 +3,7 @@ package tollgate.validator.history;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -39,6 +39,9 @@ final class Catalogs {
    * writes again.
    */
   private static final int RECEIPTS_PER_BLOCK = 16;
+
+  /** Of an index's buckets, or a catalog's blocks. Each read opens its file. */
+  private static final int FRAMES_IN_A_READ = 16;
 
   /** What is being merged: volumes or catalogs. */
   private record Merge(
@@ -163,17 +166,20 @@ final class Catalogs {
 
   private CatalogWriter.Source sourceOf(Volume volume) {
     return source(
-        Index.BUCKETS,
-        bucket ->
-            LongStream.of(volume.keysIn((int) bucket))
-                .map(key -> Catalog.entry(key, volume.serial()))
-                .toArray(),
+        Index.BUCKETS / FRAMES_IN_A_READ,
+        read -> {
+          long[] entries = volume.keysIn((int) read * FRAMES_IN_A_READ, FRAMES_IN_A_READ);
+          Arrays.setAll(entries, i -> Catalog.entry(entries[i], volume.serial()));
+          return entries;
+        },
         damage -> onDamaged.accept(volume, damage));
   }
 
   private CatalogWriter.Source sourceOf(Catalog catalog) {
     return source(
-        catalog.blocks(), catalog::liveEntries, damage -> dissolveDamaged(catalog, damage));
+        Math.ceilDiv(catalog.blocks(), FRAMES_IN_A_READ),
+        read -> catalog.liveEntries(read * FRAMES_IN_A_READ, FRAMES_IN_A_READ),
+        damage -> dissolveDamaged(catalog, damage));
   }
 
   private static CatalogWriter.Source source(

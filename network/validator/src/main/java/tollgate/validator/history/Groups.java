@@ -115,30 +115,26 @@ final class Groups {
     return frame.length >= START_BYTES && ByteBuffer.wrap(frame).getChar() == MARK;
   }
 
-  /** The frame of a record that they {@link #suit}. */
-  static byte[] frameOf(CutRecord record, boolean mayPack) {
+  /** Adds the frame of a record that they {@link #suit}. */
+  static void writeFrame(CutRecord record, boolean mayPack, Encoder out) {
     EncodedReceipts all = EncodedReceipts.of(record.receipts(), Workers.NONE);
     List<Hash> tops = all.tree(record.previous().receiptsRoot(), Workers.NONE).level(LEVEL);
     boolean packs = mayPack && all.sizes().asLongStream().sum() < PACKED_BYTES_MAX;
     ByteBuffer head = ByteBuffer.allocate(START_BYTES + ENTRY_BYTES * tops.size());
     head.putChar(MARK).put((byte) (packs ? 1 : 0)).putInt(all.size());
+    int start = out.size();
+    out.raw(head.array());
     try (Deflation.Packer packer = new Deflation.Packer(Deflater.BEST_SPEED)) {
-      byte[] bytes =
-          Encoder.bytesOf(
-              frame -> {
-                frame.raw(head.array());
-                for (int i = 0; i < tops.size(); i++) {
-                  if (packs) {
-                    frame.raw(packer.pack(writeGroup(all, i, new Encoder(8 << 10)).toArray()));
-                  } else {
-                    writeGroup(all, i, frame);
-                  }
-                  head.putInt(frame.size()).put(tops.get(i).toBytes());
-                }
-              });
-      System.arraycopy(head.array(), 0, bytes, 0, head.capacity());
-      return bytes;
+      for (int i = 0; i < tops.size(); i++) {
+        if (packs) {
+          out.raw(packer.pack(writeGroup(all, i, new Encoder(8 << 10)).toArray()));
+        } else {
+          writeGroup(all, i, out);
+        }
+        head.putInt(out.size() - start).put(tops.get(i).toBytes());
+      }
     }
+    out.writeTo((bytes, _) -> head.get(0, bytes, start, head.capacity()));
   }
 
   private static Encoder writeGroup(EncodedReceipts all, int number, Encoder out) {

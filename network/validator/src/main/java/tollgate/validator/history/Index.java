@@ -3,8 +3,11 @@ package tollgate.validator.history;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import tollgate.codec.Encoder;
+import tollgate.codec.EvenSort;
 import tollgate.codec.Hash;
 
 /**
@@ -15,8 +18,17 @@ import tollgate.codec.Hash;
 final class Index {
   static final int BUCKETS = 1 << 10;
 
+  private static final int TOGETHER = 256;
+
   private final long[][] buckets = new long[BUCKETS][4];
   private final int[] sizes = new int[BUCKETS];
+  private final long[] waiting = new long[TOGETHER];
+  private final int[] waitingNumbers = new int[TOGETHER];
+  private int waitingCount;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
 
   static long fingerprint(Hash key, long salt) {
     return mix(mix(mix(mix(salt ^ key.w0()) ^ key.w1()) ^ key.w2()) ^ key.w3()) & Long.MAX_VALUE;
@@ -36,17 +48,25 @@ final class Index {
     return key(bucketOf(fingerprint), fingerprint);
   }
 
-  static long[] keysIn(int bucket, LongBuffer entries) {
-    long[] keys = new long[entries.limit()];
-    entries.get(0, keys);
-    Arrays.sort(keys);
+  /** Of some buckets in a row as they are stored, rising. */
+  static long[] keysIn(int firstBucket, List<ByteBuffer> stored) {
+    long[] keys = new long[stored.stream().mapToInt(it -> it.remaining() / Long.BYTES).sum()];
     int count = 0;
-    for (long entry : keys) {
-      if (entry >= 0 && (count == 0 || keys[count - 1] != key(bucket, entry))) {
-        keys[count++] = key(bucket, entry);
+    for (int i = 0; i < stored.size(); i++) {
+      for (ByteBuffer entries = stored.get(i); entries.remaining() >= Long.BYTES; ) {
+        long entry = entries.getLong();
+        if (entry >= 0) {
+          keys[count++] = key(firstBucket + i, entry);
+        }
       }
     }
-    return Arrays.copyOf(keys, count);
+    EvenSort.sort(keys, count);
+    int distinct = Math.min(count, 1);
+    for (int i = 1; i < count; i++) {
+      keys[distinct] = keys[i];
+      distinct += Long.signum(keys[distinct] - keys[distinct - 1]);
+    }
+    return Arrays.copyOf(keys, distinct);
   }
 
   /** The numbers that a bucket has for a fingerprint. */
@@ -61,7 +81,30 @@ final class Index {
     return found.build();
   }
 
+  /** It is found only after {@link #settle}. */
   void add(long fingerprint, int number) {
+    waiting[waitingCount] = fingerprint;
+    waitingNumbers[waitingCount++] = number;
+    if (waitingCount == TOGETHER) {
+      settle();
+    }
+  }
+
+  /** Puts the waiting entries in their buckets, which it fetches together first. */
+  void settle() {
+    long sum = 0;
+    for (int i = 0; i < waitingCount; i++) {
+      int bucket = bucketOf(waiting[i]);
+      sum += buckets[bucket][Math.max(0, sizes[bucket] - 1)];
+    }
+    loaded += sum;
+    for (int i = 0; i < waitingCount; i++) {
+      put(waiting[i], waitingNumbers[i]);
+    }
+    waitingCount = 0;
+  }
+
+  private void put(long fingerprint, int number) {
     int bucket = bucketOf(fingerprint);
     int size = sizes[bucket];
     long entry = (fingerprint >>> Integer.SIZE << Integer.SIZE) | Integer.toUnsignedLong(number);
@@ -70,7 +113,7 @@ final class Index {
       return;
     }
     if (size == buckets[bucket].length) {
-      buckets[bucket] = Arrays.copyOf(buckets[bucket], size + size / 2);
+      buckets[bucket] = Arrays.copyOf(buckets[bucket], 2 * size);
     }
     buckets[bucket][sizes[bucket]++] = entry;
   }
@@ -80,14 +123,14 @@ final class Index {
   }
 
   /** {@code stored} gives the number to write for each of a hash's. */
-  byte[] bucketBytes(int bucket, IntUnaryOperator stored) {
+  void write(int bucket, IntUnaryOperator stored, Encoder out) {
     ByteBuffer bytes = ByteBuffer.allocate(sizes[bucket] * Long.BYTES);
     for (int i = 0; i < sizes[bucket]; i++) {
       long entry = buckets[bucket][i];
       bytes.putInt((int) (entry >>> Integer.SIZE));
       bytes.putInt(entry < 0 ? (int) entry : stored.applyAsInt((int) entry));
     }
-    return bytes.array();
+    out.raw(bytes.array());
   }
 
   private static long key(int bucket, long entry) {

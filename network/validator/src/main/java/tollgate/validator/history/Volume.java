@@ -147,10 +147,19 @@ final class Volume {
   Span add(CutRecord given, boolean mayPack) {
     CutRecord record = given.withReceipts(EncodedReceipts.of(given.receipts(), Workers.NONE));
     FramedFile file = Objects.requireNonNull(unsealed).file();
-    long offset = file.append(Encoder.bytesOf(record::encodeHead));
-    file.append(
-        Groups.suit(record) ? Groups.frameOf(record, mayPack) : inOnePiece(record, mayPack));
-    return note(record, offset, file.size());
+    long[] offsets =
+        file.appendAll(
+            2,
+            (out, frame) -> {
+              if (frame == 0) {
+                record.encodeHead(out);
+              } else if (Groups.suit(record)) {
+                Groups.writeFrame(record, mayPack, out);
+              } else {
+                out.raw(inOnePiece(record, mayPack));
+              }
+            });
+    return note(record, offsets[0], file.size());
   }
 
   private static byte[] inOnePiece(CutRecord record, boolean mayPack) {
@@ -193,9 +202,16 @@ final class Volume {
     return (from, length) -> file.readPart(offset, from, length);
   }
 
-  /** The {@link Index#keyOf keys} of the ids and topics in a bucket, rising. */
-  long[] keysIn(int bucket) {
-    return withFile(file -> Index.keysIn(bucket, bucket(file, bucket)));
+  /** The {@link Index#keyOf keys} of the ids and topics in some buckets, rising. It is sealed. */
+  long[] keysIn(int firstBucket, int count) {
+    return withFile(
+        file -> {
+          int[] offsets = offsetsIn(file);
+          int from = offsets[firstBucket];
+          long to =
+              firstBucket + count < Index.BUCKETS ? offsets[firstBucket + count] : file.size();
+          return Index.keysIn(firstBucket, file.readAll(from, count, to - from));
+        });
   }
 
   /** A height's record, with its receipts or with none. */
@@ -255,12 +271,11 @@ final class Volume {
     Unsealed open = Objects.requireNonNull(unsealed);
     Encoder directory = span.encode(new Encoder().fixed64(salt));
     IntUnaryOperator stored = it -> hasGroups ? it : (int) Place.of(it, span.low()).height();
-    int[] offsets = new int[Index.BUCKETS];
-    for (int bucket = 0; bucket < Index.BUCKETS; bucket++) {
-      offsets[bucket] =
-          Math.toIntExact(open.file().append(open.index().bucketBytes(bucket, stored)));
-      directory.nat(offsets[bucket]);
-    }
+    long[] written =
+        open.file()
+            .appendAll(Index.BUCKETS, (out, bucket) -> open.index().write(bucket, stored, out));
+    int[] offsets = Arrays.stream(written).mapToInt(Math::toIntExact).toArray();
+    Arrays.stream(offsets).forEach(directory::nat);
     open.file().seal((hasGroups ? directory.bool(true) : directory).toArray());
     bucketOffsets.put(serial, offsets);
     unsealed = null;
@@ -303,6 +318,7 @@ final class Volume {
               Place place = new Place(record.height(), isGrouped ? i / Groups.SIZE : Place.WHOLE);
               index.add(Index.fingerprint(key, salt), place.toNumber());
             });
+    index.settle();
     Span added = Span.of(record, end - offset);
     span = span.isEmpty() ? added : span.with(added);
     return added;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.fake.MemoryDisk;
@@ -81,7 +82,7 @@ class GroupsTest {
   @ValueSource(booleans = {false, true})
   void noDamagedByteGivesAFalseReceipt(boolean packs) {
     CutRecord record = all.get(42);
-    byte[] frame = Groups.frameOf(record, packs);
+    byte[] frame = Encoder.bytesOf(out -> Groups.writeFrame(record, packs, out));
     for (int at = 0; at < frame.length; at++) {
       byte[] damaged = frame.clone();
       damaged[at] ^= (byte) (1 << at % 8);
