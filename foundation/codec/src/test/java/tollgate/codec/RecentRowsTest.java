@@ -35,4 +35,23 @@ class RecentRowsTest {
       }
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 64})
+  void aPinnedRowIsKeptHoweverManyOthersCome(int rowsMin) {
+    RecentRows rows = new RecentRows(rowsMin, 2, 0);
+    Map<Hash, Long> pinned = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(rowsMin);
+    for (long step = 1; step < 5_000; step++) {
+      Hash key = new Hash(random.nextInt(20 * rowsMin), 0, 0, 0);
+      int row = rows.open(key);
+      assertThat(rows.get(row, 0)).isEqualTo(pinned.getOrDefault(key, 0L));
+      long pin = random.nextInt(4) == 0 ? step : 0;
+      rows.set(row, 0, pin);
+      pinned.compute(key, (_, _) -> pin == 0 ? null : pin);
+      if (step % 50 == 0) {
+        assertThat(rows.pinned(_ -> true)).containsExactlyInAnyOrderElementsOf(pinned.keySet());
+      }
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package tollgate.validator.door;
 
-import tollgate.host.Loop;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -50,7 +49,7 @@ final class Backlog {
   }
 
   final Load load;
-  private final Loop loop;
+  private final Clock clock;
   private final int lanes;
   private final long[] inAllLanes = new long[Shares.RANKS];
   private final long[] inOurLane = new long[Shares.RANKS];
@@ -62,10 +61,10 @@ final class Backlog {
   private long shedAtMicros;
   private long pathMicros = WAIT_MICROS - QUEUE_MICROS;
 
-  Backlog(Loop loop, int lanes) {
-    this.loop = loop;
+  Backlog(Clock clock, int lanes) {
+    this.clock = clock;
     this.lanes = lanes;
-    this.load = new Load(loop, WAIT_MICROS);
+    this.load = new Load(clock, WAIT_MICROS);
   }
 
   void onRound(long roundMicros) {
@@ -108,25 +107,25 @@ final class Backlog {
    */
   boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
-    if (ourShed.get(loop.nowMicros()) >= 1 && spell() == Spell.STALL) {
+    if (ourShed.get(clock.nowMicros()) >= 1 && spell() == Spell.STALL) {
       return hasRoomFor(rank, 0, checking, /* mayBeFlood= */ false);
     }
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
     long micros = unheardMicros + unqueuedMicros();
-    return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
+    return ourRetries.get(clock.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
             < load.doneIn(spell() == Spell.OVERLOAD ? micros / 2 : micros);
   }
 
   void onShed(long cost) {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     sheddingMicros.add((long) (shedShare() * Math.min(now - shedAtMicros, WAIT_MICROS)), now);
     shedAtMicros = now;
     ourShed.add(cost, now);
   }
 
   private Spell spell() {
-    double micros = sheddingMicros.get(loop.nowMicros());
+    double micros = sheddingMicros.get(clock.nowMicros());
     if (micros < STALL_MICROS_MAX) {
       return Spell.STALL;
     }
@@ -134,8 +133,8 @@ final class Backlog {
   }
 
   private double shedShare() {
-    double shed = ourShed.get(loop.nowMicros());
-    return shed / (1 + shed + ourLastWait.get(loop.nowMicros()));
+    double shed = ourShed.get(clock.nowMicros());
+    return shed / (1 + shed + ourLastWait.get(clock.nowMicros()));
   }
 
   /**
@@ -159,7 +158,8 @@ final class Backlog {
    * otherwise.
    */
   private long unqueuedMicros() {
-    double idleness = StrictMath.pow(load.idleness(), spell() == Spell.STALL ? 1 : 4);
+    double idle = load.idleness();
+    double idleness = spell() == Spell.STALL ? idle : idle * idle * idle * idle;
     return pathMicros + (long) (idleness * queueMicros());
   }
 
@@ -168,14 +168,14 @@ final class Backlog {
   }
 
   void onRetry(long cost) {
-    ourRetries.add(cost, loop.nowMicros());
+    ourRetries.add(cost, clock.nowMicros());
   }
 
   void add(int rank, long cost, boolean isOurs) {
     inAllLanes[rank] += cost;
     inOurLane[rank] += isOurs ? cost : 0;
     if (isOurs && cost > 0) {
-      ourLastJourney.add(rank, cost, loop.nowMicros());
+      ourLastJourney.add(rank, cost, clock.nowMicros());
     }
   }
 
@@ -184,7 +184,7 @@ final class Backlog {
         cost,
         /* wasQueued= */ waitedMicros > pathMicros + PATH_SPREAD_MICROS,
         /* wasSlow= */ waitedMicros > 2 * (pathMicros + queueMicros()));
-    ourLastWait.add(isOurs ? cost : 0, loop.nowMicros());
+    ourLastWait.add(isOurs ? cost : 0, clock.nowMicros());
   }
 
   /**
@@ -192,7 +192,7 @@ final class Backlog {
    * usual measure. Without it, all would let their whole crowds in whenever some room came free.
    */
   private double unheardUpTo(int rank, long checking) {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     double ours = ourLastJourney.upTo(rank, now) + checking;
     return ours * (Math.clamp(load.doneIn(WAIT_MICROS) / (1 + ourLastWait.get(now)), 1, lanes) - 1);
   }

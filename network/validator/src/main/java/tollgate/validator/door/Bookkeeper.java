@@ -1,5 +1,6 @@
 package tollgate.validator.door;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -7,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
+import tollgate.host.Loop;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Packed;
 import tollgate.protocol.Receipt;
@@ -25,16 +26,27 @@ final class Bookkeeper {
 
   private static final int NOT_RUN_MAX = 8_192;
 
+  /** So many entries' rows are fetched together, and are still in the cache when they are used. */
+  private static final int BATCH = 64;
+
   private final Gate gate;
   private final int genesisPurses;
   private final Executor executor;
+  private final Loop loop;
+
+  // What the blocks of this turn of the loop have brought. In a large committee each has one or
+  // two.
+  private final List<Claim> arrived = new ArrayList<>(BATCH);
+  private final int[] arrivedLanes = new int[BATCH];
+  private boolean isEntryDue;
 
   /** The payers of what has not run in its own cut. The ledger may only have delayed it. */
   private final Recent<Hash, Hash> notRun = new Recent<>(NOT_RUN_MAX);
 
   private final Recent<Hash, Boolean> crowdedOut = new Recent<>(NOT_RUN_MAX);
 
-  Bookkeeper(Gate gate, int genesisPurses, Executor executor) {
+  Bookkeeper(Gate gate, int genesisPurses, Executor executor, Loop loop) {
+    this.loop = loop;
     this.gate = gate;
     this.genesisPurses = Math.max(genesisPurses, PURSES_MIN);
     this.executor = executor;
@@ -45,84 +57,169 @@ final class Bookkeeper {
     Packed entries = block.entries();
     for (int i = 0; i < block.count(); i++) {
       if (entries.untilMs(i) >= executor.executedTimeMs()) {
-        gate.onEntered(unconfirmedClaimOf(entries, i), block.lane());
+        arrivedLanes[arrived.size()] = block.lane();
+        arrived.add(unconfirmedClaimOf(entries, i));
+        if (arrived.size() == BATCH) {
+          enterArrived();
+        }
       }
+    }
+    if (!isEntryDue && !arrived.isEmpty()) {
+      isEntryDue = true;
+      loop.after(0, this::onEntryDue);
     }
   }
 
+  private void onEntryDue() {
+    isEntryDue = false;
+    enterArrived();
+  }
+
+  private void enterArrived() {
+    gate.prefetch(arrived, Claim::id);
+    gate.shares.prefetch(arrived);
+    gate.clock.holdFor(
+        () -> {
+          for (int i = 0; i < arrived.size(); i++) {
+            gate.onEntered(arrived.get(i), arrivedLanes[i]);
+          }
+        });
+    arrived.clear();
+  }
+
+  /** Forgets what is under way. */
+  void clear() {
+    arrived.clear();
+    gate.clear();
+  }
+
   void onExecuted(Executed cut) {
+    enterArrived();
     gate.shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
     gate.onRun(cut.height(), cut.times().finalMicros());
     Review review = new Review(cut);
-    cut.applied().receipts().forEach(review::take);
-    for (CheckedBlock block : cut.blocks()) {
-      for (int i = 0; i < block.count(); i++) {
-        review.take(block.entries(), i);
-      }
-    }
-    // What is left ran later than its own cut.
-    for (Hash id : review.ran.keySet()) {
-      Optional.ofNullable(notRun.remove(id)).ifPresent(gate.shares::onRun);
-    }
+    gate.clock.holdFor(review::takeAll);
     weigh(List.copyOf(review.loaded));
   }
 
   /**
-   * One cut's receipts, and then its entries. A method that runs once a cut is optimised only after
-   * minutes, so these run for each.
+   * One cut's receipts, and then those of its entries for which that did not do. A method that runs
+   * once a cut is optimised only after minutes, so most of these run for each.
    */
   private final class Review {
-    final Map<Hash, Receipt> ran;
     final Set<Hash> loaded = new LinkedHashSet<>();
     private final Executed cut;
+    private final List<Claim> landed = new ArrayList<>(BATCH);
+    private final long[] wakingCosts = new long[BATCH];
+    private int landedCount;
+
+    // Of the other receipts.
+    private final Map<Hash, Receipt> ran = new HashMap<>();
     private final Set<Hash> overdrawn = new HashSet<>();
     private final Map<Hash, Integer> unjudged;
 
     Review(Executed cut) {
       this.cut = cut;
-      this.ran = HashMap.newHashMap(cut.applied().receipts().size());
       this.unjudged = unjudgedIn(cut);
     }
 
-    void take(Receipt receipt) {
+    void takeAll() {
+      List<Receipt> receipts = cut.applied().receipts();
+      for (int from = 0; from < receipts.size(); from += BATCH) {
+        takeReceipts(receipts.subList(from, Math.min(receipts.size(), from + BATCH)));
+      }
+      int entryCount = 0;
+      for (CheckedBlock block : cut.blocks()) {
+        entryCount += block.count();
+      }
+      if (landedCount != entryCount) {
+        cut.blocks().forEach(this::takeEntries);
+      }
+      // What is left ran later than its own cut.
+      for (Hash id : ran.keySet()) {
+        Optional.ofNullable(notRun.remove(id)).ifPresent(gate.shares::onRun);
+      }
+    }
+
+    private void takeReceipts(List<Receipt> receipts) {
+      gate.prefetch(receipts, Receipt::id);
+      for (Receipt receipt : receipts) {
+        take(receipt);
+      }
+      gate.shares.prefetch(landed);
+      for (int i = 0; i < landed.size(); i++) {
+        onRan(landed.get(i), wakingCosts[i]);
+      }
+      landedCount += landed.size();
+      landed.clear();
+    }
+
+    private void take(Receipt receipt) {
       if (receipt.isQueued()) {
         return;
       }
+      List<Amount> credits = receipt.movements().credits();
+      for (int i = 0; i < credits.size(); i++) {
+        gate.shares.onReceived(credits.get(i).purse(), credits.get(i).tokens());
+      }
+      boolean hasRun = receipt.refusal() == null;
+      Claim claim =
+          hasRun && receipt.status() != Receipt.Status.FOLLOW_UP
+              ? gate.tryToLand(receipt.id(), cut.height())
+              : null;
+      if (claim != null) {
+        wakingCosts[landed.size()] = Cost.ofWaking(receipt);
+        landed.add(claim);
+        return;
+      }
       gate.onDequeued(receipt.id(), cut.height());
-      if (receipt.refusal() == null) {
+      if (hasRun) {
         ran.putIfAbsent(receipt.id(), receipt);
       } else if (Drawable.foresees(receipt.refusal())) {
         overdrawn.add(receipt.id());
       }
-      for (Amount credit : receipt.movements().credits()) {
-        gate.shares.onReceived(credit.purse(), credit.tokens());
+    }
+
+    private void takeEntries(CheckedBlock block) {
+      for (int i = 0; i < block.count(); i++) {
+        take(block.entries(), i);
       }
     }
 
-    void take(Packed entries, int index) {
+    private void take(Packed entries, int index) {
       Hash id = entries.id(index);
+      if (gate.isSettledAt(id, cut.height())) {
+        return;
+      }
       Optional<Claim> flown =
           cut.applied().queue().putOff().contains(id)
               ? gate.onQueued(id)
               : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
       if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-        boolean isConfirmed = flown.isPresent() && flown.get().payer().equals(entries.payer(index));
+        boolean isConfirmed =
+            flown.isPresent() && flown.get().payer().equals(entries.payer(index));
         Claim claim = isConfirmed ? flown.get() : claimOf(entries, index);
         Receipt run = ran.remove(id);
-        onJudged(claim, run, overdrawn.contains(id));
-        if (run == null || claim.isDear()) {
+        if (run != null) {
+          onRan(claim, Cost.ofWaking(run));
+        } else {
+          onNotRun(claim, overdrawn.contains(id));
           loaded.add(claim.payer());
         }
       }
     }
+
+    private void onRan(Claim claim, long wakingCost) {
+      gate.shares.onJudged(claim, true);
+      gate.onWoke(claim, wakingCost);
+      if (claim.isDear()) {
+        loaded.add(claim.payer());
+      }
+    }
   }
 
-  private void onJudged(Claim claim, @Nullable Receipt run, boolean isOverdrawn) {
-    gate.shares.onJudged(claim, run != null);
-    if (run != null) {
-      gate.onWoke(claim, Cost.ofWaking(run));
-      return;
-    }
+  private void onNotRun(Claim claim, boolean isOverdrawn) {
+    gate.shares.onJudged(claim, false);
     notRun.put(claim.id(), claim.payer());
     if (isOverdrawn && !gate.shares.hasRunLately(claim.payer())) {
       gate.overdrafts.onRefused();
@@ -161,7 +258,7 @@ final class Bookkeeper {
   /** Anyone can claim to sign for an account, so until a cut agrees it counts as a stranger's. */
   private Claim unconfirmedClaimOf(Packed entries, int index) {
     Claim claim = claimOf(entries, index);
-    return entries.concernsOwners(index) ? new Claim(claim.id(), claim.id(), claim.cost()) : claim;
+    return entries.concernsOwners(index) ? claim.unconfirmed() : claim;
   }
 
   /** Any lane can attach a program that the ledger has, so its payer is not charged for that. */

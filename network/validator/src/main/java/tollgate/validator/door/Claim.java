@@ -12,6 +12,15 @@ record Claim(Hash id, Hash payer, long cost, boolean publishes) {
     this(id, payer, cost, false);
   }
 
+  /** The same on no one's account: it counts as a stranger's. */
+  Claim unconfirmed() {
+    return new Claim(id, id, cost);
+  }
+
+  boolean isUnconfirmed() {
+    return payer.equals(id);
+  }
+
   boolean isDear() {
     return cost > Cost.ORDINARY;
   }

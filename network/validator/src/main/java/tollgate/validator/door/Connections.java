@@ -1,7 +1,6 @@
 package tollgate.validator.door;
 
 import tollgate.codec.Recent;
-import tollgate.host.Loop;
 import tollgate.validator.pace.DecayingSum;
 import tollgate.validator.pace.TokenBucket;
 
@@ -45,7 +44,7 @@ final class Connections {
     NEVER
   }
 
-  private final Loop loop;
+  private final Clock clock;
   private final int lanes;
   private final Recent<Long, DecayingSum> records = new Recent<>(TRACKED_MAX);
   private final DecayingSum failures = new DecayingSum(1_000_000);
@@ -53,11 +52,11 @@ final class Connections {
   private long floodedFromMicros;
   private long floodedUntilMicros = Long.MIN_VALUE;
 
-  Connections(Loop loop, int lanes) {
-    this.loop = loop;
+  Connections(Clock clock, int lanes) {
+    this.clock = clock;
     this.lanes = lanes;
     double costPerSecond = FAILING_COST_PER_SECOND / lanes;
-    this.forFailing = new TokenBucket(costPerSecond, 10 * costPerSecond, loop.nowMicros());
+    this.forFailing = new TokenBucket(costPerSecond, 10 * costPerSecond, clock.nowMicros());
   }
 
   /** Whether its check is likely to pass, or at least to be cheap. */
@@ -71,8 +70,8 @@ final class Connections {
     if (!isFlooded() || recordOf(source) >= 0) {
       return true;
     }
-    if (cost <= SMALL_COST_MAX && forFailing.left(loop.nowMicros()) > 0) {
-      forFailing.spend(cost, loop.nowMicros());
+    if (cost <= SMALL_COST_MAX && forFailing.left(clock.nowMicros()) > 0) {
+      forFailing.spend(cost, clock.nowMicros());
       return true;
     }
     countFailure(THROTTLES_PER_FAILURE);
@@ -132,23 +131,23 @@ final class Connections {
   private void addToRecord(long source, long change) {
     records
         .getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS))
-        .add(change, loop.nowMicros());
+        .add(change, clock.nowMicros());
   }
 
   private void countFailure(int throttles) {
-    failures.add(throttles, loop.nowMicros());
-    if (lanes * failures.get(loop.nowMicros()) > FAILURES_MAX * THROTTLES_PER_FAILURE) {
-      floodedFromMicros = isFlooded() ? floodedFromMicros : loop.nowMicros();
-      floodedUntilMicros = loop.nowMicros() + FLOODED_MICROS;
+    failures.add(throttles, clock.nowMicros());
+    if (lanes * failures.get(clock.nowMicros()) > FAILURES_MAX * THROTTLES_PER_FAILURE) {
+      floodedFromMicros = isFlooded() ? floodedFromMicros : clock.nowMicros();
+      floodedUntilMicros = clock.nowMicros() + FLOODED_MICROS;
     }
   }
 
   boolean isFlooded() {
-    return loop.nowMicros() < floodedUntilMicros;
+    return clock.nowMicros() < floodedUntilMicros;
   }
 
   private long recordOf(long source) {
     DecayingSum record = records.get(source);
-    return record == null ? 0 : Math.round(record.get(loop.nowMicros()));
+    return record == null ? 0 : Math.round(record.get(clock.nowMicros()));
   }
 }

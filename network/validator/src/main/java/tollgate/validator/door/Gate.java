@@ -1,19 +1,18 @@
 package tollgate.validator.door;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.RecentRows;
 import tollgate.host.Host;
 import tollgate.validator.door.Connections.Turn;
-import tollgate.validator.execution.Entry;
+import tollgate.validator.door.Flights.Leg;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
@@ -23,8 +22,6 @@ import tollgate.validator.metrics.Stage;
  * and says whether there is room for one more of a given rank.
  */
 final class Gate {
-  private static final int EXECUTED_IDS_MIN = 32_768;
-
   /** Some seconds of an overload. One that comes again within them is remembered anew. */
   private static final int SHED_IDS_MIN = 65_536;
 
@@ -36,31 +33,14 @@ final class Gate {
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
   static final long LOST_MICROS = 10_000_000;
 
-  private static final class Flight {
-    final Claim claim;
-    final int rank;
-    final boolean isOurs;
-    final long sinceMicros;
+  /** Looking for those may read every row. */
+  private static final long SWEEP_MICROS = 1_000_000;
 
-    /** The lanes that have brought copies, once any has. */
-    @Nullable BitSet copiers;
-
-    /** That of the cut that ran it, once one has. */
-    long height;
-
-    Flight(Claim claim, int rank, boolean isOurs, long sinceMicros) {
-      this.claim = claim;
-      this.rank = rank;
-      this.isOurs = isOurs;
-      this.sinceMicros = sinceMicros;
-    }
-  }
-
+  final Clock clock;
   final Shares shares;
   final Backlog backlog;
   final Connections connections;
   final Overdrafts overdrafts;
-  private final Host host;
   private final int self;
   private final int lanes;
   private final LongSupplier lateMicros;
@@ -68,31 +48,33 @@ final class Gate {
   private final Metrics metrics;
   private final SpareRoom spare;
   private final Pauses pauses;
-  private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
-  private final SequencedMap<Hash, Flight> queued = new LinkedHashMap<>();
-  private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
+  private final Flights flights = new Flights();
+
+  /** The lanes that have brought copies of what is under way, once any has. */
+  private final Map<Hash, BitSet> copiers = new HashMap<>();
+
   private final RecentRows retries = new RecentRows(SHED_IDS_MIN, 0);
 
   /** For each deployment that was shed here as a stranger's, the time from which it is not one. */
   private final RecentRows welcomeMicros = new RecentRows(STRANGERS_IDS_MIN, 1);
 
-  private final Queue<Flight> uncertified = new ArrayDeque<>();
   private final long[] checking = new long[Shares.RANKS];
   private long checkingRetries;
   private long ranHeight;
+  private long sweepMicros;
 
   /** {@code lateMicros} tells how long the oldest final cut has waited to run here. */
   Gate(Host host, int self, int lanes, LongSupplier lateMicros, Metrics metrics) {
-    this.host = host;
+    this.clock = new Clock(host.loop());
     this.self = self;
     this.lanes = lanes;
     this.lateMicros = lateMicros;
     this.metrics = metrics;
-    this.shares = new Shares(host.loop());
-    this.connections = new Connections(host.loop(), lanes);
-    this.overdrafts = new Overdrafts(host.loop());
-    this.backlog = new Backlog(host.loop(), lanes);
-    this.spare = new SpareRoom(host.loop(), this::isEasy);
+    this.shares = new Shares(clock);
+    this.connections = new Connections(clock, lanes);
+    this.overdrafts = new Overdrafts(clock);
+    this.backlog = new Backlog(clock, lanes);
+    this.spare = new SpareRoom(clock, this::isEasy);
     this.pauses = new Pauses(host, lanes);
   }
 
@@ -220,24 +202,24 @@ final class Gate {
     }
   }
 
-  /** Warms the cache for entries that are about to be counted. */
-  void prefetch(List<Entry> entries) {
-    shares.prefetch(entries);
-    executed.prefetch(entries, Entry::id);
+  /** Warms the cache for some deployments that are about to be followed. */
+  <T> void prefetch(List<T> items, Function<T, Hash> idOf) {
+    flights.prefetch(items, idOf);
   }
 
   boolean isUnderWay(Hash id) {
-    return unexecuted.containsKey(id);
+    return flights.legOf(flights.find(id)) == Leg.UNDER_WAY;
   }
 
   /** A deployment has entered our lane, or has come in another's block. */
   void onEntered(Claim claim, int lane) {
-    Flight earlier = unexecuted.get(claim.id());
-    if (earlier != null) {
-      onCopy(earlier, lane);
-    } else if (executed.find(claim.id()) == RecentRows.ABSENT && !queued.containsKey(claim.id())) {
+    int row = flights.open(claim.id());
+    Leg leg = flights.legOf(row);
+    if (leg == Leg.UNDER_WAY) {
+      onCopy(flights.claimOf(row, claim.id()), flights.rankOf(row), lane);
+    } else if (leg == Leg.NONE) {
       int rank = shares.rankOf(claim);
-      unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now()));
+      flights.begin(row, claim, rank, lane == self, now());
       shares.countPending(claim, 1);
       backlog.add(rank, claim.cost(), lane == self);
       if (lane == self && isRetry(claim.id())) {
@@ -250,16 +232,37 @@ final class Gate {
     }
   }
 
+  /**
+   * The usual case: a cut has run one that was under way, in the name of a payer who is beyond
+   * doubt. Returns what it had claimed, or does nothing if it is no such.
+   */
+  @Nullable Claim tryToLand(Hash id, long height) {
+    int row = flights.find(id);
+    if (flights.legOf(row) != Leg.UNDER_WAY) {
+      return null;
+    }
+    Claim claim = flights.claimOf(row, id);
+    if (claim.isUnconfirmed()) {
+      return null;
+    }
+    leaveLane(claim);
+    flights.land(row, height);
+    flights.settle(row, height);
+    return claim;
+  }
+
+  /** Whether {@link #tryToLand} has done all that this cut asks for it. */
+  boolean isSettledAt(Hash id, long height) {
+    return flights.isSettledAt(flights.find(id), height);
+  }
+
   /** A cut has held the deployment. Returns what it had claimed, unless this is a later copy. */
   Optional<Claim> onExecuted(Hash id, long height, long finalMicros) {
-    executed.open(id);
-    Optional<Flight> flight = take(id);
     onRun(height, finalMicros);
-    if (flight.isEmpty()) {
-      return Optional.empty();
-    }
-    land(flight.get(), height);
-    return Optional.of(flight.get().claim);
+    int row = flights.open(id);
+    Optional<Claim> claim = take(row, id);
+    claim.ifPresent(_ -> flights.land(row, height));
+    return claim;
   }
 
   /**
@@ -267,23 +270,18 @@ final class Gate {
    * the ledger's queue counts as backlog.
    */
   Optional<Claim> onQueued(Hash id) {
-    executed.open(id);
-    Optional<Flight> flight = take(id);
-    flight.ifPresent(it -> queued.put(id, it));
-    return flight.map(it -> it.claim);
+    int row = flights.open(id);
+    Optional<Claim> claim = take(row, id);
+    claim.ifPresent(_ -> flights.move(row, Leg.QUEUED));
+    return claim;
   }
 
   /** A cut has begun or refused a deployment, which may have been queued. */
   void onDequeued(Hash id, long height) {
-    Flight flight = queued.isEmpty() ? null : queued.remove(id);
-    if (flight != null) {
-      land(flight, height);
+    int row = flights.find(id);
+    if (flights.legOf(row) == Leg.QUEUED) {
+      flights.land(row, height);
     }
-  }
-
-  private void land(Flight flight, long height) {
-    flight.height = height;
-    uncertified.add(flight);
   }
 
   /** A cut that became final then has run. Only the first word of each counts. */
@@ -315,34 +313,28 @@ final class Gate {
   void onCertified(long height) {
     forgetLost();
     long now = now();
-    while (!uncertified.isEmpty() && uncertified.element().height <= height) {
-      Flight flight = uncertified.remove();
-      release(flight);
-      backlog.onCertified(flight.claim.cost(), flight.isOurs, now - flight.sinceMicros);
-    }
+    flights.certifyUpTo(
+        height,
+        (rank, cost, isOurs, sinceMicros) -> {
+          release(rank, cost, isOurs, sinceMicros);
+          backlog.onCertified(cost, isOurs, now - sinceMicros);
+        });
   }
 
   /** Forgets what is under way, whose cuts this validator may never run. */
   void clear() {
-    while (!unexecuted.isEmpty()) {
-      forgetOldest();
-    }
-    uncertified.forEach(this::release);
-    uncertified.clear();
-    queued.values().forEach(this::release);
-    queued.clear();
+    forgetBefore(Long.MAX_VALUE);
+    flights.certifyUpTo(Long.MAX_VALUE, this::release);
   }
 
   /** A copy takes no room from anyone who is within their share. */
-  private void onCopy(Flight first, int lane) {
-    takeSpareRoom(Math.max(first.rank, Shares.FIRST_RANK_PAST_SHARE), first.claim.excess());
-    if (first.copiers == null) {
-      first.copiers = new BitSet();
-    }
-    first.copiers.set(lane);
+  private void onCopy(Claim first, int rank, int lane) {
+    takeSpareRoom(Math.max(rank, Shares.FIRST_RANK_PAST_SHARE), first.excess());
+    BitSet copying = copiers.computeIfAbsent(first.id(), _ -> new BitSet());
+    copying.set(lane);
     // Liars hold under a third of the lanes, and an honest client may fail over once more.
-    if (first.copiers.cardinality() > lanes / 3 + 1) {
-      shares.onCopied(first.claim.payer());
+    if (copying.cardinality() > lanes / 3 + 1) {
+      shares.onCopied(first.payer());
     }
   }
 
@@ -356,32 +348,45 @@ final class Gate {
   }
 
   private void forgetLost() {
-    while (!queued.isEmpty() && now() - queued.firstEntry().getValue().sinceMicros > LOST_MICROS) {
-      release(queued.pollFirstEntry().getValue());
-    }
-    while (!unexecuted.isEmpty()
-        && now() - unexecuted.firstEntry().getValue().sinceMicros > LOST_MICROS) {
-      forgetOldest();
+    if (now() >= sweepMicros) {
+      sweepMicros = now() + SWEEP_MICROS;
+      forgetBefore(now() - LOST_MICROS);
     }
   }
 
-  private void forgetOldest() {
-    take(unexecuted.firstEntry().getKey()).ifPresent(this::release);
-  }
-
-  private Optional<Flight> take(Hash id) {
-    Flight flight = unexecuted.remove(id);
-    if (flight != null) {
-      shares.countPending(flight.claim, -1);
+  private void forgetBefore(long micros) {
+    for (Hash id : flights.enteredBefore(micros)) {
+      int row = flights.find(id);
+      take(row, id);
+      flights.lose(row, this::release);
     }
-    return Optional.ofNullable(flight);
   }
 
-  private void release(Flight flight) {
-    backlog.add(flight.rank, -flight.claim.cost(), flight.isOurs);
+  /** What it had claimed, if it was under way. Otherwise its id is remembered. */
+  private Optional<Claim> take(int row, Hash id) {
+    if (flights.legOf(row) == Leg.NONE) {
+      flights.move(row, Leg.LANDED);
+    }
+    if (flights.legOf(row) != Leg.UNDER_WAY) {
+      return Optional.empty();
+    }
+    Claim claim = flights.claimOf(row, id);
+    leaveLane(claim);
+    return Optional.of(claim);
+  }
+
+  private void leaveLane(Claim claim) {
+    shares.countPending(claim, -1);
+    if (!copiers.isEmpty()) {
+      copiers.remove(claim.id());
+    }
+  }
+
+  private void release(int rank, long cost, boolean isOurs, long unusedSinceMicros) {
+    backlog.add(rank, -cost, isOurs);
   }
 
   private long now() {
-    return host.loop().nowMicros();
+    return clock.nowMicros();
   }
 }

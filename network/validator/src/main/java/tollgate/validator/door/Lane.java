@@ -114,7 +114,7 @@ public final class Lane {
     conduct = new LaneConduct(loop, place.lanes(), metrics);
     gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
     gate.allowFor(executor::uncheckedMicros);
-    bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
+    bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor, loop);
     passedOver = new PassedOver();
     if (!place.isMember()) {
       onRound(FOLLOWERS_ROUND_MICROS);
@@ -212,7 +212,7 @@ public final class Lane {
   }
 
   public void onCertified(long height) {
-    gate.onCertified(height);
+    gate.clock.holdFor(() -> gate.onCertified(height));
     while (!awaitingCertificate.isEmpty() && awaitingCertificate.element().height() <= height) {
       metrics.time(
           Stage.RECEIPT, loop.nowMicros() - awaitingCertificate.remove().submittedMicros());
@@ -223,7 +223,7 @@ public final class Lane {
   public void clear() {
     withdrawAll(Door.REBUILDING);
     awaitingCertificate.clear();
-    gate.clear();
+    bookkeeper.clear();
   }
 
   /** No cut of this epoch will take what is pending, and we propose none in the next. */

@@ -1,6 +1,5 @@
 package tollgate.validator.door;
 
-import tollgate.host.Loop;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -20,7 +19,7 @@ final class Load {
   /** With this share of the work queued, a slower validator than this one is the limit. */
   private static final double QUEUED_SHARE_MAX = 0.25;
 
-  private final Loop loop;
+  private final Clock clock;
   private final long memoryMicros;
   private final DecayingSum done;
   private final DecayingSum queued;
@@ -28,25 +27,25 @@ final class Load {
   private final DecayingSum busy;
   private long ranMicros;
 
-  Load(Loop loop, long memoryMicros) {
-    this.loop = loop;
+  Load(Clock clock, long memoryMicros) {
+    this.clock = clock;
     this.memoryMicros = memoryMicros;
     this.done = new DecayingSum(memoryMicros);
     this.queued = new DecayingSum(memoryMicros);
     this.slow = new DecayingSum(10 * memoryMicros);
     this.busy = new DecayingSum(memoryMicros);
-    this.ranMicros = loop.nowMicros();
+    this.ranMicros = clock.nowMicros();
   }
 
   /** A cut that became final then has just run. */
   void onRun(long finalMicros) {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     busy.add(Math.max(0, now - Math.max(finalMicros, ranMicros)), now);
     ranMicros = now;
   }
 
   void onCertified(long cost, boolean wasQueued, boolean wasSlow) {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     queued.add(wasQueued ? cost : 0, now);
     done.add(cost, now);
     slow.add(wasSlow ? cost : 0, now);
@@ -54,19 +53,20 @@ final class Load {
 
   /** The cost that the network has lately got through in so long. */
   double doneIn(long micros) {
-    return done.get(loop.nowMicros()) * micros / memoryMicros;
+    return done.get(clock.nowMicros()) * micros / memoryMicros;
   }
 
   /** What it is taken to get through in one span of memory. */
   double room() {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     return Math.max(COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(now)), done.get(now));
   }
 
   /** The same or more: while nothing queues, what it would get through if it were never idle. */
   double roomWithHeadroom() {
-    double lately = done.get(loop.nowMicros());
-    double calm = Math.max(0, 1 - queued.get(loop.nowMicros()) / (QUEUED_SHARE_MAX * (1 + lately)));
+    double lately = done.get(clock.nowMicros());
+    double calm =
+        Math.max(0, 1 - queued.get(clock.nowMicros()) / (QUEUED_SHARE_MAX * (1 + lately)));
     double headroom = Math.clamp(1 / busyShare(0), 1, HEADROOM_MAX);
     return Math.max(room(), lately * (1 + calm * (headroom - 1)));
   }
@@ -83,6 +83,6 @@ final class Load {
   }
 
   double busyShare(long lateMicros) {
-    return (busy.get(loop.nowMicros()) + lateMicros) / memoryMicros;
+    return (busy.get(clock.nowMicros()) + lateMicros) / memoryMicros;
   }
 }

@@ -1,7 +1,5 @@
 package tollgate.validator.door;
 
-import tollgate.host.Loop;
-
 /**
  * The rate at which all doors together ship draws that are short, for payers who have run nothing
  * lately. Their refusals are free, and with enough keys no payer's share would limit them.
@@ -10,13 +8,13 @@ final class Overdrafts {
   private static final long PER_SECOND = 200;
   private static final long BURST = 2 * PER_SECOND;
 
-  private final Loop loop;
+  private final Clock clock;
   private final LeakyBucket refused = new LeakyBucket(BURST, 2 * BURST);
   private long drainedMicros;
 
-  Overdrafts(Loop loop) {
-    this.loop = loop;
-    drainedMicros = loop.nowMicros();
+  Overdrafts(Clock clock) {
+    this.clock = clock;
+    drainedMicros = clock.nowMicros();
   }
 
   void onRefused() {
@@ -30,7 +28,7 @@ final class Overdrafts {
   }
 
   private void drain() {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     refused.leak(PER_SECOND * (now - drainedMicros) / 1e6, now);
     drainedMicros = now;
   }

@@ -4,8 +4,6 @@ import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.codec.RecentRows;
-import tollgate.host.Loop;
-import tollgate.validator.execution.Entry;
 import tollgate.validator.pace.DecayingSum;
 
 /**
@@ -54,17 +52,17 @@ final class Shares {
   private static final int COPIED_UNTIL_MICROS = 7;
   private static final int FIELDS = 8;
 
-  private final Loop loop;
+  private final Clock clock;
   private final RecentRows payers = new RecentRows(PAYERS_MAX, FIELDS);
   private final Recent<Hash, DecayingSum> received = new Recent<>(PAYERS_MAX);
   private double averageBalance = 1;
 
-  Shares(Loop loop) {
-    this.loop = loop;
+  Shares(Clock clock) {
+    this.clock = clock;
   }
 
-  void prefetch(List<Entry> entries) {
-    payers.prefetch(entries, entry -> entry.authorized().payer());
+  void prefetch(List<Claim> claims) {
+    payers.prefetch(claims, Claim::payer);
   }
 
   int rankOf(Claim claim) {
@@ -86,7 +84,7 @@ final class Shares {
 
   /** Whether it has lately sent one deployment to many doors at once. */
   boolean sendsCopies(Hash payer) {
-    return loop.nowMicros() < read(find(payer), COPIED_UNTIL_MICROS);
+    return clock.nowMicros() < read(find(payer), COPIED_UNTIL_MICROS);
   }
 
   void setAverageBalance(double tokens) {
@@ -96,13 +94,13 @@ final class Shares {
   /** Tokens weigh nothing for a span of memory after they come, or they could serve many keys. */
   void onBalance(Hash payer, long balance) {
     DecayingSum lately = received.get(payer);
-    double settled = balance - (lately == null ? 0 : Math.E * lately.get(loop.nowMicros()));
+    double settled = balance - (lately == null ? 0 : Math.E * lately.get(clock.nowMicros()));
     payers.setDouble(open(payer), STAKE_PAST_AVERAGE, Math.max(0, settled) / averageBalance - 1);
   }
 
   void onReceived(Hash purse, long tokens) {
     if (tokens > averageBalance / RUNS_PER_WEIGHT) {
-      received.getOrAdd(purse, () -> new DecayingSum(MEMORY_MICROS)).add(tokens, loop.nowMicros());
+      received.getOrAdd(purse, () -> new DecayingSum(MEMORY_MICROS)).add(tokens, clock.nowMicros());
     }
   }
 
@@ -136,7 +134,7 @@ final class Shares {
 
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */
   void onCopied(Hash payer) {
-    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, (double) (loop.nowMicros() + MEMORY_MICROS));
+    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, (double) (clock.nowMicros() + MEMORY_MICROS));
   }
 
   private void creditRun(int payer) {
@@ -154,7 +152,7 @@ final class Shares {
   }
 
   private int faded(int payer) {
-    long elapsedMicros = loop.nowMicros() - payers.get(payer, FADED_MICROS);
+    long elapsedMicros = clock.nowMicros() - payers.get(payer, FADED_MICROS);
     if (elapsedMicros >= STEP_MICROS) {
       payers.set(payer, FADED_MICROS, payers.get(payer, FADED_MICROS) + elapsedMicros);
       // StrictMath gives the same bits before and after compilation, so simulations replay.

@@ -3,7 +3,6 @@ package tollgate.validator.door;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import tollgate.host.Loop;
 
 /**
  * The rate at which all doors together take dear deployments and payers past their share.
@@ -33,7 +32,7 @@ final class SpareRoom {
 
   private static final double SHRINKING = 0.7;
 
-  private final Loop loop;
+  private final Clock clock;
   private final BooleanSupplier isEasy;
   private final List<LeakyBucket> buckets =
       IntStream.range(0, Shares.RANKS)
@@ -47,10 +46,10 @@ final class SpareRoom {
   private long beganMicros;
   private long taken;
 
-  SpareRoom(Loop loop, BooleanSupplier isEasy) {
-    this.loop = loop;
+  SpareRoom(Clock clock, BooleanSupplier isEasy) {
+    this.clock = clock;
     this.isEasy = isEasy;
-    this.beganMicros = loop.nowMicros();
+    this.beganMicros = clock.nowMicros();
   }
 
   LeakyBucket of(int rank) {
@@ -79,7 +78,7 @@ final class SpareRoom {
 
   /** Call this as cuts run. */
   void adjust() {
-    long elapsedMicros = loop.nowMicros() - beganMicros;
+    long elapsedMicros = clock.nowMicros() - beganMicros;
     if (elapsedMicros < SECOND_MICROS) {
       return;
     }
@@ -95,7 +94,7 @@ final class SpareRoom {
   }
 
   private void drain() {
-    long now = loop.nowMicros();
+    long now = clock.nowMicros();
     if (now > drainedMicros) {
       double seconds = (double) (now - drainedMicros) / SECOND_MICROS;
       drainedMicros = now;

@@ -111,7 +111,7 @@ class BacklogTest {
 
   @Test
   void aWorseRankNeverTakesRoomFromABetterAndOtherLanesCannotTakeOurPart() {
-    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(new World(1))), 100);
     backlog.add(5, Backlog.COST_MIN, false);
     backlog.add(5, Backlog.COST_MIN / 800 - 1, true);
     assertThat(backlog.hasRoomFor(5, 0)).isTrue();
@@ -122,7 +122,7 @@ class BacklogTest {
 
   @Test
   void cutsThatWaitToRunUseUpTheRoom() {
-    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(new World(1))), 100);
     backlog.add(5, Backlog.COST_MIN / 2, true);
     assertThat(backlog.hasRoomFor(5, Backlog.WAIT_MICROS / 2 - 1)).isTrue();
     assertThat(backlog.hasRoomFor(5, Backlog.WAIT_MICROS / 2)).isFalse();
@@ -131,7 +131,7 @@ class BacklogTest {
   @Test
   void retriesKeepTheirPartOfAFullRoomAndFloodsPastTheirShareTakeNoneOfIt() {
     World world = new World(1);
-    Backlog backlog = new Backlog(new FakeLoop(world), 100);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(world)), 100);
     backlog.onCertified(Backlog.COST_MIN, false, QUIET_WAIT_MICROS);
     backlog.add(Shares.FIRST_RANK_PAST_SHARE, 10 * Backlog.COST_MIN, false);
     backlog.onRetry(Backlog.COST_MIN / 800);
@@ -145,7 +145,7 @@ class BacklogTest {
 
   @Test
   void retriesThatAreBeingCheckedCountAtEveryDoor() {
-    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(new World(1))), 100);
     backlog.onCertified(Backlog.COST_MIN, false, QUIET_WAIT_MICROS);
 
     assertThat(backlog.hasRoomForRetries(Backlog.COST_MIN / 500)).isTrue();

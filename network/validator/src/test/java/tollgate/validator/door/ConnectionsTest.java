@@ -18,7 +18,7 @@ class ConnectionsTest {
   private static final int FAILURES_BORNE = (int) Connections.FAILURES_MAX / LANES;
 
   private final World world = new World(1);
-  private final Connections connections = new Connections(new FakeLoop(world), LANES);
+  private final Connections connections = new Connections(new Clock(new FakeLoop(world)), LANES);
 
   @Test
   void aRecordCountsOnlyWhileTheDoorIsFlooded() {

@@ -50,7 +50,7 @@ class OverloadTest {
   void retriesMayFillTheNetworkAfterABurstButNotAfterAnOverload(
       int shedding, int calm, boolean may) {
     World world = new World(1);
-    Backlog backlog = new Backlog(new FakeLoop(world), 1);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(world)), 1);
     backlog.onRound(210_000);
     for (int tenth = 0; tenth < 10 * (shedding + calm); tenth++) {
       world.runFor(SECOND / 10);
@@ -71,7 +71,7 @@ class OverloadTest {
   @CsvSource({"40, true", "95, false"})
   void retriesGetInBehindASlowCertificateWhileTheCoreHasRoom(int busyMs, boolean may) {
     World world = new World(1);
-    Backlog backlog = new Backlog(new FakeLoop(world), 300);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(world)), 300);
     backlog.onRound(450_000);
     for (int tenth = 0; tenth < 100; tenth++) {
       world.runFor(SECOND / 10);

@@ -124,6 +124,18 @@ class SharesTest {
     assertThat(dearRankOf(ANN)).isEqualTo(dearRankOf(BOB));
   }
 
+  @Test
+  void whatIsUnderWayKeepsItsRoomHoweverMuchOvertakesIt() {
+    Claim slow = new Claim(Hash.ofText("slow"), ANN, 5_000);
+    gate.onEntered(slow, 1);
+    for (int i = 0; i < 100_000; i++) {
+      Claim other = payment(BOB);
+      gate.onEntered(other, 2);
+      gate.onExecuted(other.id(), 1, 0);
+    }
+    assertThat(gate.onExecuted(slow.id(), 2, 0)).contains(slow);
+  }
+
   private void judge(Hash payer, int count, boolean hasRun) {
     for (int i = 0; i < count; i++) {
       Claim claim = payment(payer);

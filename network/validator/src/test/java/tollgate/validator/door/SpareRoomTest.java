@@ -9,8 +9,9 @@ import tollgate.host.fake.World;
 
 class SpareRoomTest {
   private final World world = new World(1);
-  private final Load load = new Load(new FakeLoop(world), Backlog.WAIT_MICROS);
-  private final SpareRoom room = new SpareRoom(new FakeLoop(world), () -> load.isEasy(0));
+  private final Load load = new Load(new Clock(new FakeLoop(world)), Backlog.WAIT_MICROS);
+  private final SpareRoom room =
+      new SpareRoom(new Clock(new FakeLoop(world)), () -> load.isEasy(0));
 
   @Test
   void itGrowsOnlyWhileCutsLeaveHalfTheTimeAndNeverFallsBelowTheUsualRate() {

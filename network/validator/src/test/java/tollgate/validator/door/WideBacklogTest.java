@@ -72,7 +72,7 @@ class WideBacklogTest {
   }
 
   private void open(int size) {
-    doors = Stream.generate(() -> new Backlog(loop, size)).limit(size).toList();
+    doors = Stream.generate(() -> new Backlog(new Clock(loop), size)).limit(size).toList();
   }
 
   private void run(int perSecond, int seconds) {
