@@ -18,9 +18,27 @@ public final class Fingerprints {
   private int[] tails;
   private int size;
 
+  /** The heads again, for other threads, who must not see a table that is still being filled. */
+  private volatile long[] shownHeads;
+
   public Fingerprints(int expectedSize) {
     heads = new long[8 + expectedSize / 7 * 8];
     tails = new int[heads.length];
+    shownHeads = heads;
+  }
+
+  /** By 63 bits alone. Any thread may ask while one adds, and may miss what is being added. */
+  public boolean mayHave(Hash key) {
+    long[] shown = shownHeads;
+    long head = headOf(key);
+    int at = (int) Math.unsignedMultiplyHigh(head, shown.length);
+    for (int left = shown.length; left > 0 && shown[at] != head; left--) {
+      if (shown[at] == 0) {
+        return false;
+      }
+      at = at + 1 == shown.length ? 0 : at + 1;
+    }
+    return true;
   }
 
   public boolean has(Hash key) {
@@ -86,6 +104,7 @@ public final class Fingerprints {
         put(oldHeads[at], oldTails[at]);
       }
     }
+    shownHeads = heads;
   }
 
   /** The cell that holds a fingerprint, or else the empty one that would. */

@@ -35,9 +35,9 @@ final class FinalQueue {
   static final Gate BINDS = Gate.since(8);
 
   /** Doors take no more from a payer who has this much waiting. */
-  private static final int PAYER_COUNT_MAX = 256;
+  static final int PAYER_COUNT_MAX = 256;
 
-  private static final long PAYER_BYTES_MAX = 512 << 10;
+  static final long PAYER_BYTES_MAX = 512 << 10;
 
   /** What each counts for beside its intent. Its signature took as much of its block. */
   private static final int OVERHEAD_BYTES = 64;

@@ -15,6 +15,10 @@ final class IdSet {
   private final List<StoredFingerprints> stored = new ArrayList<>(0);
   private StoredFingerprints.@Nullable Reader reader;
   private Fingerprints newest;
+
+  /** The same as long as it is all of them, for other threads. */
+  private volatile @Nullable Fingerprints whole;
+
   private int storedCount;
   private long storedBytes;
   private long indexBytes;
@@ -22,6 +26,13 @@ final class IdSet {
   /** With room for a little more than another has in the heap. */
   IdSet(@Nullable IdSet like) {
     newest = new Fingerprints(like == null ? 0 : like.newest.size() / 8 * 9);
+    whole = newest;
+  }
+
+  /** Any thread may ask. It may miss what is being added. */
+  boolean mayHave(Hash id) {
+    Fingerprints all = whole;
+    return all == null || all.mayHave(id);
   }
 
   boolean has(Hash id) {
@@ -58,6 +69,7 @@ final class IdSet {
 
   /** Moves the newest to its file, which must always be the same. */
   void spill(Scratch scratch, long file, long filterBytesMax) {
+    whole = null;
     if (newest.size() > 0) {
       stored.add(new StoredFingerprints(newest, filterBytesMax, it -> scratch.append(file, it)));
       reader = (offset, length) -> scratch.read(file, offset, length);

@@ -106,6 +106,12 @@ public final class JudgedIds {
     return shelf != null && shelf.ids.has(id);
   }
 
+  /** True of all that it contains, and of few others. Any thread may ask. */
+  boolean mayContain(Hash id, long untilMs) {
+    Shelf shelf = byNumber[slot(untilMs / SHELF_MS)];
+    return shelf != null && shelf.ids.mayHave(id);
+  }
+
   public void prefetch(Hash id, long untilMs, Prefetch prefetch) {
     Shelf shelf = byNumber[slot(untilMs / SHELF_MS)];
     if (shelf != null) {

@@ -55,6 +55,7 @@ public final class Ledger implements Contracts {
   private @Nullable Engine engine;
   private Checkpoint checkpoint;
   private volatile Optional<StorageUse> storageUse;
+  private volatile Optional<Glimpse> glimpse = Optional.empty();
 
   /** How many of each thing the ledger keeps, beside balances and the machine's terms. */
   public record Sizes(int judgedIds, int delayed, int running, int programs, long treeBytes) {}
@@ -140,6 +141,7 @@ public final class Ledger implements Contracts {
    */
   public Applied switchRulesAndApply(CheckedCut cut, Workers workers) {
     Rules next = rulebook.get(checkpoint.rules() + 1);
+    glimpse = Optional.empty();
     commons.store().beginHeight(cut.height());
     // There may not be memory for the terms of both.
     engine = null;
@@ -160,6 +162,7 @@ public final class Ledger implements Contracts {
   public boolean leap(Checkpoint to, ClaimedChanges changes, Workers workers) {
     Invariant.check(to.height() > checkpoint.height(), "a leap goes forward");
     Invariant.check(to.rules() == checkpoint.rules(), "a leap crosses no switch of rules");
+    glimpse = Optional.empty();
     if (!commons.store().leap(changes, to, workers)) {
       return false;
     }
@@ -236,6 +239,7 @@ public final class Ledger implements Contracts {
     last.run();
     store.flush();
     store.prefetchWith(Workers.NONE);
+    glimpse = Glimpse.of(commons, rules, engine());
     storageUse = engine().storageUse();
   }
 
@@ -358,6 +362,11 @@ public final class Ledger implements Contracts {
     return !intent.window().takesDepositAt(checkpoint.timeMs())
         || intent.change().filter(it -> it.addedUnitsMax() == 0).isPresent()
         || storageUse.map(StorageUse::hasRoomForIds).orElse(true);
+  }
+
+  /** That of the last cut that has run, if it left one. Any thread may ask. */
+  public Optional<Glimpse> glimpse() {
+    return glimpse;
   }
 
   /** For {@link WideFormulas#bar}. */

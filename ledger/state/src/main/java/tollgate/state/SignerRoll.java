@@ -1,7 +1,7 @@
 package tollgate.state;
 
 import java.nio.ByteBuffer;
-import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -21,13 +21,19 @@ final class SignerRoll {
    */
   private static final int MARK_BITS = 22;
 
-  private final BitSet marks = new BitSet(0);
+  /** Made whole with the first record, so that other threads may read it while it is marked. */
+  private volatile long[] marks = {};
+
   private long length;
 
   /** Returns whether any address has a record. */
   boolean follow(Store store) {
     byte[] count = store.get(RecordKind.SERVICES, SignerRecord.COUNT_KEY);
     long present = count == null ? 0 : new Decoder(count).nat();
+    if (present > 0 && marks.length == 0) {
+      marks = new long[(1 << MARK_BITS) / Long.SIZE];
+    }
+    long[] words = marks;
     for (long place = length - length % SignerRecord.ROLL_MARKS;
         length < present && place < present;
         place += SignerRecord.ROLL_MARKS) {
@@ -35,7 +41,8 @@ final class SignerRoll {
           ByteBuffer.wrap(
               Objects.requireNonNull(store.get(RecordKind.SERVICES, SignerRecord.rollKey(place))));
       while (part.hasRemaining()) {
-        marks.set(bitOf(part.getInt()));
+        int bit = bitOf(part.getInt());
+        words[bit / Long.SIZE] |= 1L << bit;
       }
     }
     length = present;
@@ -43,7 +50,18 @@ final class SignerRoll {
   }
 
   boolean mayHave(Hash address) {
-    return marks.get(bitOf(SignerRecord.markOf(address)));
+    long[] words = marks;
+    int bit = bitOf(SignerRecord.markOf(address));
+    return words.length > 0 && (words[bit / Long.SIZE] & 1L << bit) != 0;
+  }
+
+  boolean mayHaveAny(List<Hash> addresses) {
+    for (int i = 0; i < addresses.size(); i++) {
+      if (mayHave(addresses.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int bitOf(int mark) {

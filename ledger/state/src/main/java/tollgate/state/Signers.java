@@ -101,12 +101,7 @@ final class Signers {
   }
 
   private boolean mayHaveRecord(Parties parties) {
-    for (int i = 0; i < parties.signers().size(); i++) {
-      if (roll.mayHave(parties.signers().get(i))) {
-        return true;
-      }
-    }
-    return false;
+    return roll.mayHaveAny(parties.signers());
   }
 
   private Optional<Stored> find(Hash address) {

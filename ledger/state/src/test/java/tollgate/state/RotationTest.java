@@ -56,6 +56,9 @@ class RotationTest {
         .containsExactly(Dropped.Reason.UNAUTHORIZED);
     assertThat(exchange.answer(change).charge().held()).isEqualTo(SignerRecord.UNITS);
 
+    Glimpse glimpse = exchange.ledger.glimpse().orElseThrow();
+    assertThat(glimpse.isNew(signedBefore.authorized().deployment())).isFalse();
+
     CheckedCut.Entry byNewKey = payment(next.keys());
     Applied applied = exchange.cut(signedBefore, change, byNewKey);
     assertThat(dropped(applied))

@@ -132,6 +132,21 @@ public final class Store {
     return balancesAt(keys, Workers.NONE);
   }
 
+  /**
+   * The same on any thread, as of the last seal or of one that is under way. It loads nothing, and
+   * gives 0 for one that is only on the disk.
+   */
+  public long[] glanceAtBalances(List<Hash> addresses) {
+    Hash[] keys = new Hash[addresses.size()];
+    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
+    long[] balances = new long[keys.length];
+    for (int from = 0; from < keys.length; from += Glance.TOGETHER) {
+      new Glance(tree, PURSES, keys, from, /* isBesideWriter= */ true)
+          .show((page, i) -> balances[i] = balanceIn(page, keys[i]));
+    }
+    return balances;
+  }
+
   /** The balance under each {@link StateTree#purseKey}. */
   public long[] balancesAt(Hash[] keys, Workers workers) {
     long[] balances = new long[keys.length];

@@ -196,8 +196,7 @@ final class Bookkeeper {
               ? gate.onQueued(id)
               : gate.onExecuted(id, cut.height(), cut.times().finalMicros());
       if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
-        boolean isConfirmed =
-            flown.isPresent() && flown.get().payer().equals(entries.payer(index));
+        boolean isConfirmed = flown.isPresent() && flown.get().payer().equals(entries.payer(index));
         Claim claim = isConfirmed ? flown.get() : claimOf(entries, index);
         Receipt run = ran.remove(id);
         if (run != null) {

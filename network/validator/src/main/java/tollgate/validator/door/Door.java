@@ -14,6 +14,8 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Verdict;
+import tollgate.state.Glimpse;
+import tollgate.state.Ledger;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.Executor;
@@ -32,6 +34,8 @@ public final class Door {
 
   /** For a connection that is failing, or whose first deployment is a large one. */
   static final CheckQueue.Limits DOUBTFUL = new CheckQueue.Limits(40_000, 100_000, 4_000, 1);
+
+  private static final int UNGLIMPSED_BATCHES_MAX = 16;
 
   private static final Unavailable TOO_EARLY =
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
@@ -55,6 +59,10 @@ public final class Door {
   private final CheckQueue doubtful;
   private final Lag lag = new Lag();
 
+  // After a glimpse that did not do, so many batches go without one. It doubles each time.
+  private int unglimpsedBatches;
+  private int unglimpsedBatchesLeft;
+
   public Door(
       Loop loop,
       Executor executor,
@@ -71,7 +79,8 @@ public final class Door {
     this.awaitsCertificate = awaitsCertificate;
     this.metrics = metrics;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
-    this.prompt = new CheckQueue(loop, PROMPT, this::check, evict, lane::microsUntilBlock);
+    this.prompt =
+        new CheckQueue(loop, PROMPT, this::checkAtAGlimpse, evict, lane::microsUntilBlock);
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict, lane::microsUntilBlock);
   }
 
@@ -193,6 +202,39 @@ public final class Door {
     submission.turnAway(denial.answer);
   }
 
+  /** A batch of ordinary ones is one job, and waits for no cut to end. */
+  private void checkAtAGlimpse(List<Submission> batch, LongConsumer done) {
+    Optional<Glimpse> glimpse = executor.ledger().flatMap(Ledger::glimpse);
+    unglimpsedBatchesLeft = Math.max(-1, unglimpsedBatchesLeft - 1);
+    if (glimpse.isEmpty() || unglimpsedBatchesLeft >= 0 || !mayDoWithAGlimpse(batch)) {
+      check(batch, done);
+      return;
+    }
+    loop.work(
+        Loop.Worker.DOOR,
+        () ->
+            Inspection.against(glimpse.get(), batch)
+                .map(it -> Inspection.withProofs(it, verdicts, _ -> false, loop.assistants())),
+        results -> {
+          unglimpsedBatches =
+              results.isPresent() ? 0 : Math.min(2 * unglimpsedBatches + 1, UNGLIMPSED_BATCHES_MAX);
+          unglimpsedBatchesLeft = unglimpsedBatches / 2;
+          results.ifPresentOrElse(it -> conclude(it, done), () -> check(batch, done));
+        });
+  }
+
+  private boolean mayDoWithAGlimpse(List<Submission> batch) {
+    Gate gate = lane.gate();
+    for (Submission each : batch) {
+      if (each.known().isEmpty()
+          || !Glimpse.isOrdinary(each.deployment().intent())
+          || gate.wasInACut(each.deployment().id())) {
+        return false;
+      }
+    }
+    return !gate.overdrafts.areTooMany();
+  }
+
   private void check(List<Submission> batch, LongConsumer done) {
     boolean checksDraws = lane.gate().overdrafts.areTooMany();
     executor.ask(
@@ -210,27 +252,34 @@ public final class Door {
   private void checkProofs(List<Inspection> batch, LongConsumer done) {
     Set<Hash> active =
         batch.stream()
+            .filter(each -> each instanceof Inspection.Fresh fresh && fresh.balance() == 0)
             .map(each -> each.submission().payer())
             .filter(lane.gate().shares::hasRunLately)
             .collect(Collectors.toSet());
     loop.work(
         Loop.Worker.DOOR,
         () -> Inspection.withProofs(batch, verdicts, active::contains, loop.assistants()),
-        results -> {
-          long admittedCost = 0;
-          for (Inspection result : results) {
-            if (result instanceof Inspection.Judged(var submission) && mayLackReceipt(submission)) {
-              answerFromHistory(submission, Door::fateOfJudged);
-              continue;
-            }
-            Admission admission = conclude(result);
-            boolean isNew = admission instanceof Admission.Admitted it && it.isNew();
-            admittedCost += isNew ? result.submission().checkCost() : 0;
-            result.submission().answer().accept(admission);
-          }
-          lane.offer();
-          done.accept(admittedCost);
-        });
+        results -> conclude(results, done));
+  }
+
+  private void conclude(List<Inspection> results, LongConsumer done) {
+    lane.gate().clock.holdFor(() -> concludeAtOnce(results, done));
+  }
+
+  private void concludeAtOnce(List<Inspection> results, LongConsumer done) {
+    long admittedCost = 0;
+    for (Inspection result : results) {
+      if (result instanceof Inspection.Judged(var submission) && mayLackReceipt(submission)) {
+        answerFromHistory(submission, Door::fateOfJudged);
+        continue;
+      }
+      Admission admission = conclude(result);
+      boolean isNew = admission instanceof Admission.Admitted it && it.isNew();
+      admittedCost += isNew ? result.submission().checkCost() : 0;
+      result.submission().answer().accept(admission);
+    }
+    lane.offer();
+    done.accept(admittedCost);
   }
 
   private Admission conclude(Inspection inspection) {
@@ -238,8 +287,10 @@ public final class Door {
       case Inspection.Answered(_, var admission) -> admission;
       case Inspection.Judged(var submission) ->
           new Admission.Admitted(submission.deployment().id(), false);
-      case Inspection.Passed(var submission, long balance, var pending) ->
-          admit(submission, balance, pending);
+      case Inspection.Passed(var submission, long balance, var pending, var lack) ->
+          lack == null || lane.gate().shares.hasRunLately(submission.payer())
+              ? admit(submission, balance, pending)
+              : new Admission.NotAdmitted(lack);
       case Inspection.Fresh _ -> throw new IllegalStateException("proofs were not checked");
     };
   }

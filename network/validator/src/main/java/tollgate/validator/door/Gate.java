@@ -207,6 +207,12 @@ final class Gate {
     flights.prefetch(items, idOf);
   }
 
+  /** Whether a cut has lately held it. */
+  boolean wasInACut(Hash id) {
+    Leg leg = flights.legOf(flights.find(id));
+    return leg == Leg.QUEUED || leg == Leg.LANDED;
+  }
+
   boolean isUnderWay(Hash id) {
     return flights.legOf(flights.find(id)) == Leg.UNDER_WAY;
   }

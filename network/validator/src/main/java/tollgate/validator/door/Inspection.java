@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
@@ -12,6 +13,7 @@ import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Verdict;
+import tollgate.state.Glimpse;
 import tollgate.state.Ledger;
 import tollgate.state.Rules;
 import tollgate.validator.answer.Unavailable;
@@ -47,9 +49,45 @@ sealed interface Inspection {
       long wideFormulasFromMs)
       implements Inspection {}
 
-  record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
+  /**
+   * It is valid.
+   *
+   * @param lack why its purses fall short, if they do. It is then turned away, unless its payer has
+   *     run lately. For then others have just emptied it, and it is owed a certified refusal
+   */
+  record Passed(Submission submission, long balance, Pending pending, @Nullable Unavailable lack)
+      implements Inspection {}
 
-  /** The first check, on the worker that owns the ledger. */
+  /** The first check on any thread, if it is plain that all would pass it. */
+  static Optional<List<Inspection>> against(Glimpse glimpse, List<Submission> batch) {
+    List<Hash> payers = new ArrayList<>(batch.size());
+    for (Submission each : batch) {
+      if (!glimpse.isNew(each.deployment())) {
+        return Optional.empty();
+      }
+      payers.add(each.payer());
+    }
+    long[] balances = glimpse.balances(payers);
+    List<Inspection> results = new ArrayList<>(batch.size());
+    for (int i = 0; i < balances.length; i++) {
+      if (balances[i] == 0) {
+        return Optional.empty();
+      }
+      Submission each = batch.get(i);
+      results.add(
+          new Fresh(
+              each,
+              balances[i],
+              0,
+              Optional.empty(),
+              each.known(),
+              glimpse.rules(),
+              glimpse.wideFormulasFromMs()));
+    }
+    return Optional.of(results);
+  }
+
+  /** The first check in full, on the worker that owns the ledger. */
   static List<Inspection> against(Ledger ledger, List<Submission> batch, boolean checksDraws) {
     long[] balances = ledger.balances(batch.stream().map(Submission::payer).toList());
     List<Inspection> results = new ArrayList<>(batch.size());
@@ -102,8 +140,8 @@ sealed interface Inspection {
   }
 
   /**
-   * The second check, on the door's worker. A payer that lacks the fuel is turned away, unless it
-   * {@code hasRunLately}. Then others have just emptied it, and it is owed a certified refusal.
+   * The second check, on the door's worker. A payer with nothing gets no signature checked, unless
+   * it {@code hasRunLately}.
    */
   static List<Inspection> withProofs(
       List<Inspection> batch, Verdicts verdicts, Predicate<Hash> hasRunLately, Workers workers) {
@@ -119,8 +157,7 @@ sealed interface Inspection {
     }
     Iterator<Verdict<Entry>> checked =
         verdicts.checkAll(encoded, i -> new Verdict.Valid<>(unanswered.get(i)), workers).iterator();
-    results.replaceAll(
-        each -> each instanceof Fresh fresh ? judge(fresh, checked.next(), hasRunLately) : each);
+    results.replaceAll(each -> each instanceof Fresh fresh ? judge(fresh, checked.next()) : each);
     return results;
   }
 
@@ -152,9 +189,8 @@ sealed interface Inspection {
     return fresh;
   }
 
-  private static Inspection judge(
-      Fresh fresh, Verdict<Entry> checked, Predicate<Hash> hasRunLately) {
-    Verdict<Inspection> verdict = checked.then(entry -> price(fresh, entry, hasRunLately));
+  private static Inspection judge(Fresh fresh, Verdict<Entry> checked) {
+    Verdict<Inspection> verdict = checked.then(entry -> price(fresh, entry));
     return switch (verdict) {
       case Verdict.Rejected<Inspection>(var reason) ->
           new Answered(fresh.submission(), new Admission.Rejected(reason));
@@ -162,12 +198,13 @@ sealed interface Inspection {
     };
   }
 
-  private static Optional<Inspection> lackOf(Fresh fresh, Admitted call) {
-    Submission submission = fresh.submission();
-    if (call.bound() > fresh.balance()) {
-      return Optional.of(shortOfFunds(submission, fresh.balance(), "the fuel"));
-    }
-    return fresh.drawn().flatMap(it -> it.lackOf(call.call())).map(why -> refused(submission, why));
+  private static @Nullable Unavailable lackOf(Fresh fresh, Admitted call) {
+    Optional<String> lack =
+        call.bound() > fresh.balance()
+            ? Optional.of(
+                Drawable.tooLittle(fresh.submission().payer(), fresh.balance(), "the fuel"))
+            : fresh.drawn().flatMap(it -> it.lackOf(call.call()));
+    return lack.map(why -> new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, why)).orElse(null);
   }
 
   /** Shipping it would cost every validator, only for it to wait. */
@@ -182,7 +219,7 @@ sealed interface Inspection {
         .anyMatch(it -> !ledger.isPublished(it.name()) && !ledger.isJudged(it.pin()));
   }
 
-  private static Verdict<Inspection> price(Fresh fresh, Entry entry, Predicate<Hash> hasRunLately) {
+  private static Verdict<Inspection> price(Fresh fresh, Entry entry) {
     Submission submission = fresh.submission();
     VerifiedProgram program =
         entry.attached() != null ? entry.attached() : fresh.known().orElseThrow();
@@ -199,20 +236,14 @@ sealed interface Inspection {
                 return new Verdict.Valid<>(
                     new Answered(submission, new Admission.NotAdmitted(notYet.get())));
               }
-              Optional<Inspection> lack = lackOf(fresh, call);
-              if (lack.isPresent() && !hasRunLately.test(submission.payer())) {
-                return new Verdict.Valid<>(lack.get());
-              }
               Pending pending = new Pending(entry.with(call), program, submission);
-              return new Verdict.Valid<>(new Passed(submission, fresh.balance(), pending));
+              return new Verdict.Valid<>(
+                  new Passed(submission, fresh.balance(), pending, lackOf(fresh, call)));
             });
   }
 
   private static Inspection shortOfFunds(Submission submission, long balance, String purpose) {
-    return refused(submission, Drawable.tooLittle(submission.payer(), balance, purpose));
-  }
-
-  private static Inspection refused(Submission submission, String message) {
+    String message = Drawable.tooLittle(submission.payer(), balance, purpose);
     return new Answered(
         submission,
         new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, message)));

@@ -134,7 +134,8 @@ final class Shares {
 
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */
   void onCopied(Hash payer) {
-    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, (double) (clock.nowMicros() + MEMORY_MICROS));
+    payers.setDouble(
+        open(payer), COPIED_UNTIL_MICROS, (double) (clock.nowMicros() + MEMORY_MICROS));
   }
 
   private void creditRun(int payer) {

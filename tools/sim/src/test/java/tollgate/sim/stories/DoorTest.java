@@ -208,6 +208,16 @@ class DoorTest {
     assertThat(answerTo(rig.payment())).isEqualTo("admitted");
   }
 
+  @Test
+  void aPaymentIsAdmittedWithoutWaitingForTheThreadThatRunsCuts() {
+    rig.deploy(0, rig.payment());
+    rig.member(0).loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? SECOND : 100);
+    long sentMicros = rig.world.nowMicros();
+
+    assertThat(answerTo(rig.payment())).isEqualTo("admitted");
+    assertThat(rig.world.nowMicros() - sentMicros).isLessThan(SECOND / 10);
+  }
+
   private Window window() {
     return rig.window(30_000);
   }
