@@ -88,7 +88,7 @@ final class SubmissionRoutes {
   }
 
   private static void stream(Submissions.Progress progress, Exchange exchange) {
-    Draft frame = Replies.binary(progress.weight(), () -> Batch.encodeFrame(progress.answers()));
+    Draft frame = Replies.binary(progress.weight(), progress::toFrame);
     if (progress.isOver()) {
       exchange.end(frame);
     } else {

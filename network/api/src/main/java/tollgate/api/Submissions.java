@@ -12,16 +12,17 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Weight;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.EncodedProof;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Answer;
+import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 import tollgate.validator.answer.Unavailable;
@@ -76,8 +77,46 @@ final class Submissions {
    * @param ids of those that were admitted, by position
    * @param next asks for the next report, once this one has been sent
    */
-  record Progress(
-      List<Answer> answers, Weight weight, List<Hash> ids, boolean isOver, Runnable next) {}
+  record Progress(List<Line> lines, Weight weight, List<Hash> ids, boolean isOver, Runnable next) {
+    List<Answer> answers() {
+      return lines.stream().map(Line::answer).toList();
+    }
+
+    byte[] toFrame() {
+      return Batch.encodeFrame(
+          frame -> {
+            for (Line line : lines) {
+              line.addTo(frame);
+            }
+          });
+    }
+  }
+
+  /** One answer. A receipt that is to be streamed stays as its bytes. */
+  sealed interface Line {
+    Answer answer();
+
+    void addTo(Batch.Frame frame);
+  }
+
+  private record Plain(Answer answer) implements Line {
+    @Override
+    public void addTo(Batch.Frame frame) {
+      frame.add(answer);
+    }
+  }
+
+  private record Encoded(int index, EncodedProof proof) implements Line {
+    @Override
+    public Answer answer() {
+      return new Answer.Certified(index, proof.decode());
+    }
+
+    @Override
+    public void addTo(Batch.Frame frame) {
+      frame.add(index, proof);
+    }
+  }
 
   private final ValidatorProxy validator;
   private final Executor loop;
@@ -97,19 +136,27 @@ final class Submissions {
       List<byte[]> deployments,
       Reports reports,
       Consumer<Progress> report) {
-    int[] sizes = deployments.stream().mapToInt(each -> each.length).toArray();
+    int[] sizes = new int[deployments.size()];
+    int bytes = 0;
+    for (int i = 0; i < sizes.length; i++) {
+      sizes[i] = deployments.get(i).length;
+      bytes += sizes[i];
+    }
     Shipment shipment =
         new Shipment(request, exchange, sizes.length, reports, report, roomForSubmitted);
     boolean isRetry = Replies.isRetry(request);
     // Base64 and its framing take less, so the rest was parsed for nothing.
-    int paddingBytes = exchange.body().length - 2 * IntStream.of(sizes).sum() - FRAMING_BYTES_MAX;
+    int paddingBytes = exchange.body().length - 2 * bytes - FRAMING_BYTES_MAX;
     if (paddingBytes > 0) {
       exchange.book(paddingBytes, false);
     }
     exchange.afterScreening(
         sizes.length,
         () -> {
-          List<Arrival> batch = deployments.stream().map(it -> Arrival.of(it, isRetry)).toList();
+          List<Arrival> batch = new ArrayList<>(sizes.length);
+          for (byte[] each : deployments) {
+            batch.add(Arrival.of(each, isRetry));
+          }
           shipment.submit(request.source(), batch, sizes);
         });
   }
@@ -123,13 +170,17 @@ final class Submissions {
 
   /** Its heap is booked only if it has to wait, and then {@code release} gives that back. */
   private static final class Unsent {
-    final Answer answer;
+    final int index;
+    final Line line;
     final Weight weight;
+    final long bytes;
     @Nullable Runnable release;
 
-    Unsent(Answer answer, Weight weight) {
-      this.answer = answer;
+    Unsent(int index, Line line, Weight weight) {
+      this.index = index;
+      this.line = line;
       this.weight = weight;
+      this.bytes = weight.bytes();
     }
   }
 
@@ -199,11 +250,23 @@ final class Submissions {
 
     @Override
     public void onReceipt(int index, CertifiedReceipt proof) {
-      Weight weight = Weights.of(proof);
-      if (unsentBytes > 0 && unsentBytes + weight.bytes() > UNSENT_BYTES_MAX) {
-        reject(index, TOO_HEAVY);
+      onFinal(new Unsent(index, new Plain(new Answer.Certified(index, proof)), Weights.of(proof)));
+    }
+
+    @Override
+    public void onEncoded(int index, EncodedProof proof) {
+      if (reports == Reports.AS_THEY_COME) {
+        onFinal(new Unsent(index, new Encoded(index, proof), Weights.of(proof)));
       } else {
-        note(new Answer.Certified(index, proof), weight);
+        onReceipt(index, proof.decode());
+      }
+    }
+
+    private void onFinal(Unsent receipt) {
+      if (unsentBytes > 0 && unsentBytes + receipt.bytes > UNSENT_BYTES_MAX) {
+        reject(receipt.index, TOO_HEAVY);
+      } else {
+        note(receipt, /* isPending= */ false);
       }
       leaveRoom(1);
       reportSoon();
@@ -236,7 +299,7 @@ final class Submissions {
       switch (admission) {
         case Admission.Admitted admitted -> {
           ids.set(index, admitted.id());
-          note(new Answer.Pending(index), Weight.NONE);
+          note(new Answer.Pending(index));
         }
         case Admission.Rejected(Invalid invalid) -> reject(index, Problem.of(invalid));
         case Admission.NotAdmitted(Unavailable why) -> turnAway(index, why);
@@ -282,13 +345,19 @@ final class Submissions {
     }
 
     private void reject(int index, Problem problem) {
-      note(new Answer.Rejected(index, problem), Weight.NONE);
+      note(new Answer.Rejected(index, problem));
     }
 
-    private void note(Answer answer, Weight weight) {
-      pending.set(answer.index(), answer instanceof Answer.Pending);
-      unsent.add(new Unsent(answer, weight));
-      unsentBytes += weight.bytes();
+    private void note(Answer answer) {
+      note(
+          new Unsent(answer.index(), new Plain(answer), Weight.NONE),
+          answer instanceof Answer.Pending);
+    }
+
+    private void note(Unsent next, boolean isPending) {
+      pending.set(next.index, isPending);
+      unsent.add(next);
+      unsentBytes += next.bytes;
     }
 
     /** A cut's receipts come in one task, so a report that follows it carries them all. */
@@ -305,7 +374,7 @@ final class Submissions {
         reportIfDue();
       }
       for (Unsent each : List.copyOf(unsent)) {
-        if (each.release == null && each.answer instanceof Answer.Certified) {
+        if (each.release == null && each.bytes > 0) {
           each.release = exchange.hold(each.weight);
         }
       }
@@ -315,13 +384,16 @@ final class Submissions {
       isReporting = awaited == 0 || (reports == Reports.AS_THEY_COME && !unsent.isEmpty());
       if (isReporting) {
         List<Unsent> taken = reports == Reports.AS_THEY_COME ? takeFrame() : takeLastOfEach();
-        report.accept(
-            new Progress(
-                taken.stream().map(it -> it.answer).toList(),
-                Weight.sum(taken.stream().map(it -> it.weight).toList()),
-                ids,
-                awaited == 0 && unsent.isEmpty(),
-                this::reportIfDue));
+        List<Line> lines = new ArrayList<>(taken.size());
+        List<Weight> weights = new ArrayList<>();
+        for (Unsent each : taken) {
+          lines.add(each.line);
+          if (each.bytes > 0) {
+            weights.add(each.weight);
+          }
+        }
+        boolean isOver = awaited == 0 && unsent.isEmpty();
+        report.accept(new Progress(lines, Weight.sum(weights), ids, isOver, this::reportIfDue));
       }
     }
 
@@ -338,7 +410,7 @@ final class Submissions {
       Map<Integer, Unsent> last = new TreeMap<>();
       while (!unsent.isEmpty()) {
         Unsent next = take();
-        last.put(next.answer.index(), next);
+        last.put(next.index, next);
       }
       return List.copyOf(last.values());
     }
@@ -346,7 +418,7 @@ final class Submissions {
     /** Its report's draft books it from here on. */
     private Unsent take() {
       Unsent next = unsent.remove();
-      unsentBytes -= next.weight.bytes();
+      unsentBytes -= next.bytes;
       if (next.release != null) {
         next.release.run();
       }

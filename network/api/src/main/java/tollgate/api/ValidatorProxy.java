@@ -182,7 +182,7 @@ final class ValidatorProxy {
       ObjIntConsumer<Admission> answer,
       Optional<ReceiptForm> form,
       Waits waits) {
-    long bytes = batch.stream().mapToLong(each -> each.bytes().length() + SUBMISSION_BYTES).sum();
+    long bytes = bytesOf(batch);
     if (crossingBytes.get() > CROSSING_BYTES_MAX) {
       for (int i = 0; i < batch.size(); i++) {
         answer.accept(new Admission.NotAdmitted(Unavailable.BUSY), i);
@@ -202,6 +202,14 @@ final class ValidatorProxy {
           crossingBytes.addAndGet(-bytes);
           validator.submit(source, batch, onAdmission);
         });
+  }
+
+  private static long bytesOf(List<Arrival> batch) {
+    long bytes = 0;
+    for (Arrival each : batch) {
+      bytes += each.bytes().length() + SUBMISSION_BYTES;
+    }
+    return bytes;
   }
 
   /** See {@link Receipts#await}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.EncodedProof;
 import tollgate.validator.Receipts;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
@@ -17,6 +18,10 @@ final class Waits implements Subscription {
   /** Hears on the API's thread, at most once for each position, and nothing after cancelling. */
   interface Recipient {
     void onReceipt(int index, CertifiedReceipt proof);
+
+    default void onEncoded(int index, EncodedProof proof) {
+      onReceipt(index, proof.decode());
+    }
 
     void onWithdrawn(int index, Unavailable why);
   }
@@ -66,6 +71,16 @@ final class Waits implements Subscription {
           () -> {
             if (!isCancelled) {
               recipient.onReceipt(index, proof);
+            }
+          });
+    }
+
+    @Override
+    public void onEncoded(EncodedProof proof) {
+      toApi.execute(
+          () -> {
+            if (!isCancelled) {
+              recipient.onEncoded(index, proof);
             }
           });
     }

@@ -7,6 +7,7 @@ import tollgate.protocol.AssetFlow;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
+import tollgate.protocol.EncodedProof;
 import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 
@@ -39,6 +40,16 @@ final class Weights {
             certified.parts().getFirst(),
             new Weight.Part(proof, ownBytes)),
         Math.max(receipt.scratchBytes(), certified.scratchBytes()));
+  }
+
+  static Weight of(EncodedProof proof) {
+    Weight certified = of(proof.certified());
+    Finality finality = proof.finality();
+    long ownBytes =
+        ITEM_BYTES + proof.bytes().length() + (finality == null ? 0 : finality.cut().length());
+    return new Weight(
+        List.of(certified.parts().getFirst(), new Weight.Part(proof, ownBytes)),
+        certified.scratchBytes());
   }
 
   static Weight of(List<CertifiedReceipt> proofs) {

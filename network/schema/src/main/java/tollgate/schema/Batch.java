@@ -4,12 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.EncodedProof;
 import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptPath;
@@ -69,34 +72,50 @@ public final class Batch {
 
   /** A frame, with its length. */
   public static byte[] encodeFrame(List<Answer> answers) {
+    return encodeFrame(frame -> answers.forEach(frame::add));
+  }
+
+  /** The same, of the answers that {@code filler} adds. */
+  public static byte[] encodeFrame(Consumer<Frame> filler) {
     byte[] frame =
         Encoder.bytesOf(
-            out -> encodeAnswers(answers, out.raw(new byte[Integer.BYTES]).u8(VERSION)));
+            out -> filler.accept(new Frame(out.raw(new byte[Integer.BYTES]).u8(VERSION))));
     return ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES).array();
   }
 
-  private static void encodeAnswers(List<Answer> answers, Encoder out) {
-    CertifiedReceipt last = null;
-    for (Answer answer : answers) {
-      out.nat(answer.index());
+  /** A frame that is being written. */
+  public static final class Frame {
+    private final Encoder out;
+    private @Nullable EncodedProof last;
+
+    private Frame(Encoder out) {
+      this.out = out;
+    }
+
+    public void add(Answer answer) {
       switch (answer) {
-        case Answer.Pending _ -> out.u8(PENDING);
-        case Answer.Rejected(_, Problem problem) -> problem.encode(out.u8(REJECTED));
-        case Answer.Certified(_, CertifiedReceipt proved) -> {
-          Finality finality = proved.finality();
-          if (last != null
-              && proved.certified().equals(last.certified())
-              && Objects.equals(finality, last.finality())) {
-            out.u8(CERTIFIED_AS_BEFORE);
-          } else if (finality == null) {
-            proved.certified().encode(out.u8(CERTIFIED));
-          } else {
-            finality.encode(proved.certified().encode(out.u8(CERTIFIED_SHORT)));
-          }
-          last = proved;
-          proved.path().encode(proved.receipt().encode(out));
-        }
+        case Answer.Pending(int index) -> out.nat(index).u8(PENDING);
+        case Answer.Rejected(int index, Problem problem) ->
+            problem.encode(out.nat(index).u8(REJECTED));
+        case Answer.Certified(int index, CertifiedReceipt proof) ->
+            add(index, EncodedProof.of(proof));
       }
+    }
+
+    public void add(int index, EncodedProof proof) {
+      Finality finality = proof.finality();
+      out.nat(index);
+      if (last != null
+          && Objects.equals(proof.certified(), last.certified())
+          && Objects.equals(finality, last.finality())) {
+        out.u8(CERTIFIED_AS_BEFORE);
+      } else if (finality == null) {
+        proof.certified().encode(out.u8(CERTIFIED));
+      } else {
+        finality.encode(proof.certified().encode(out.u8(CERTIFIED_SHORT)));
+      }
+      last = proof;
+      out.raw(proof.bytes().array());
     }
   }
 

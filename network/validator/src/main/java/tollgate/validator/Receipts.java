@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.RecentRows;
@@ -21,6 +20,7 @@ import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.EncodedProof;
 import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
@@ -53,6 +53,9 @@ public final class Receipts {
   /** A client that asks a second validator for a slow receipt is seldom more cuts late. */
   private static final int FRESH_CUTS = 6;
 
+  /** So many ids' rows are fetched together. */
+  private static final int BATCH = 64;
+
   // The fields of a recent id's row, which say where its newest receipt is.
   private static final int HEIGHT = 0;
   private static final int INDEX = 1;
@@ -63,6 +66,11 @@ public final class Receipts {
   public interface Waiter extends Consumer<CertifiedReceipt> {
     /** This validator had admitted it, and has dropped it. The wait goes on unless cancelled. */
     void onWithdrawn(Unavailable why);
+
+    /** A new receipt comes so. */
+    default void onEncoded(EncodedProof proof) {
+      accept(proof.decode());
+    }
   }
 
   private final Loop loop;
@@ -174,12 +182,10 @@ public final class Receipts {
   }
 
   /** Passes on the door's answer, but never calls lost a receipt that may be on its way here. */
-  Consumer<Admission> unlessFilling(Consumer<Admission> answer) {
-    return admission ->
-        answer.accept(
-            admission instanceof Admission.Unknown && !inquiries.isReady()
-                ? new Admission.NotAdmitted(Inquiries.FILLING)
-                : admission);
+  Admission unlessFilling(Admission admission) {
+    return admission instanceof Admission.Unknown && !inquiries.isReady()
+        ? new Admission.NotAdmitted(Inquiries.FILLING)
+        : admission;
   }
 
   /** Tells of an id's withdrawal, unless its receipt comes first. */
@@ -251,21 +257,36 @@ public final class Receipts {
     CutRecord flat = cut.record().withReceipts(receipts.withoutObjects());
     fresh.put(height, new CertifiedCut(flat, List.of(), cut.receiptTree(), cut.certified()));
     fresh.keySet().removeIf(older -> older <= height - FRESH_CUTS);
-    List<Hash> ids = IntStream.range(0, receipts.size()).mapToObj(receipts::idOf).toList();
-    recent.prefetch(ids, id -> id);
-    for (int i = 0; i < ids.size(); i++) {
-      onCertified(ids.get(i), cut, i);
+    List<Hash> ids = new ArrayList<>(BATCH);
+    for (int from = 0; from < receipts.size(); from += BATCH) {
+      ids.clear();
+      for (int i = from; i < Math.min(receipts.size(), from + BATCH); i++) {
+        ids.add(receipts.idOf(i));
+      }
+      recent.prefetch(ids, id -> id);
+      for (int i = 0; i < ids.size(); i++) {
+        onCertified(ids.get(i), cut, receipts, from + i);
+      }
     }
     stopHoldingFor(height);
     searchAgainIfFilled();
   }
 
-  private void onCertified(Hash id, CertifiedCut cut, int index) {
+  private void onCertified(Hash id, CertifiedCut cut, EncodedReceipts receipts, int index) {
     int row = recent.open(id);
     recent.set(row, HEIGHT, cut.record().height());
     recent.set(row, INDEX, index);
-    if (isAwaited(id)) {
-      deliverIfFinal(cut.receipt(index));
+    if (isAwaited(id) && receipts.get(index).status().isFinal()) {
+      EncodedProof proof = EncodedProof.of(receipts, index, cut.receiptTree(), cut.certified());
+      Consumer<Consumer<CertifiedReceipt>> tell =
+          each -> {
+            if (each instanceof Waiter waiter) {
+              waiter.onEncoded(proof);
+            } else {
+              each.accept(cut.receipt(index));
+            }
+          };
+      deliver(id, ReceiptForm.FULL, tell);
     }
   }
 
@@ -330,7 +351,16 @@ public final class Receipts {
   }
 
   boolean isAwaitedIn(Executed cut) {
-    return cut.applied().receipts().stream().map(Receipt::id).anyMatch(this::isAwaited);
+    if (fullWaiters.isEmpty() && shortWaiters.isEmpty()) {
+      return false;
+    }
+    EncodedReceipts receipts = EncodedReceipts.of(cut.applied().receipts(), Workers.NONE);
+    for (int i = 0; i < receipts.size(); i++) {
+      if (isAwaited(receipts.idOf(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isAwaitedShort(Receipt receipt) {
@@ -339,14 +369,17 @@ public final class Receipts {
 
   void deliverIfFinal(CertifiedReceipt proof) {
     if (proof.receipt().status().isFinal()) {
-      deliver(proof, shortWaiters);
-      if (proof.form() == ReceiptForm.FULL) {
-        deliver(proof, fullWaiters);
-      }
-      Hash id = proof.receipt().id();
-      if (!isAwaited(id) && inDoubt.remove(id)) {
-        sought.remove(id);
-      }
+      deliver(proof.receipt().id(), proof.form(), waiter -> waiter.accept(proof));
+    }
+  }
+
+  private void deliver(Hash id, ReceiptForm form, Consumer<Consumer<CertifiedReceipt>> tell) {
+    deliver(id, shortWaiters, tell);
+    if (form == ReceiptForm.FULL) {
+      deliver(id, fullWaiters, tell);
+    }
+    if (!inDoubt.isEmpty() && !isAwaited(id) && inDoubt.remove(id)) {
+      sought.remove(id);
     }
   }
 
@@ -375,10 +408,12 @@ public final class Receipts {
   }
 
   private static void deliver(
-      CertifiedReceipt proof, Map<Hash, List<Consumer<CertifiedReceipt>>> waiters) {
-    List<Consumer<CertifiedReceipt>> all = waiters.remove(proof.receipt().id());
+      Hash id,
+      Map<Hash, List<Consumer<CertifiedReceipt>>> waiters,
+      Consumer<Consumer<CertifiedReceipt>> tell) {
+    List<Consumer<CertifiedReceipt>> all = waiters.remove(id);
     if (all != null) {
-      all.forEach(waiter -> waiter.accept(proof));
+      all.forEach(tell);
     }
   }
 

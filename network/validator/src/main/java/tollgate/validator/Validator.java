@@ -473,13 +473,14 @@ public final class Validator implements Network.Receiver {
 
   /** The same for several. Each answer comes with its deployment's position. */
   public void submit(long source, List<Arrival> batch, ObjIntConsumer<Admission> answer) {
-    Optional<Unavailable> closed = readiness.whyDoorIsClosed();
-    for (int i = 0; i < batch.size(); i++) {
-      int index = i;
-      Arrival arrival = batch.get(i);
-      Consumer<Admission> own = receipts.unlessFilling(it -> answer.accept(it, index));
-      door.submit(source, arrival, closed, epoch.role.before(own, arrival.bytes().array()));
-    }
+    door.submit(
+        source,
+        batch,
+        readiness.whyDoorIsClosed(),
+        index ->
+            epoch.role.before(
+                it -> answer.accept(receipts.unlessFilling(it), index),
+                batch.get(index).bytes().array()));
   }
 
   /** See {@link Door#whyNoRetries}. */

@@ -27,11 +27,13 @@ public record Unavailable(Reason reason, String message) {
     /** Its keys do not sign for its signers at this validator's height. */
     NOT_AUTHORIZED,
     /** A read named a height that this validator does not hold. */
-    HEIGHT_GONE
+    HEIGHT_GONE;
+
+    private final String code = name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   /** A name that stays the same across releases. */
   public String code() {
-    return reason.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return reason.code;
   }
 }

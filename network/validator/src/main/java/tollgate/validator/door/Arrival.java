@@ -17,4 +17,9 @@ public record Arrival(Bytes bytes, Verdict<Deployment> read, Hash payer, boolean
     Hash payer = read instanceof Verdict.Valid<Deployment>(var it) ? it.payer() : Hash.ZERO;
     return new Arrival(Bytes.wrap(bytes), read, payer, isRetry);
   }
+
+  /** Zero if the bytes are no deployment. */
+  Hash id() {
+    return read instanceof Verdict.Valid<Deployment>(var it) ? it.id() : Hash.ZERO;
+  }
 }

@@ -77,7 +77,7 @@ final class Bookkeeper {
 
   private void enterArrived() {
     gate.prefetch(arrived, Claim::id);
-    gate.shares.prefetch(arrived);
+    gate.shares.prefetch(arrived, Claim::payer);
     gate.clock.holdFor(
         () -> {
           for (int i = 0; i < arrived.size(); i++) {
@@ -146,7 +146,7 @@ final class Bookkeeper {
       for (Receipt receipt : receipts) {
         take(receipt);
       }
-      gate.shares.prefetch(landed);
+      gate.shares.prefetch(landed, Claim::payer);
       for (int i = 0; i < landed.size(); i++) {
         onRan(landed.get(i), wakingCosts[i]);
       }

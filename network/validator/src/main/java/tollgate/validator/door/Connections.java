@@ -1,5 +1,6 @@
 package tollgate.validator.door;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Recent;
 import tollgate.validator.pace.DecayingSum;
 import tollgate.validator.pace.TokenBucket;
@@ -51,6 +52,10 @@ final class Connections {
   private final TokenBucket forFailing;
   private long floodedFromMicros;
   private long floodedUntilMicros = Long.MIN_VALUE;
+
+  // The record that was last used. Each deployment of a batch asks for it some six times.
+  private long lastSource;
+  private @Nullable DecayingSum lastRecord;
 
   Connections(Clock clock, int lanes) {
     this.clock = clock;
@@ -129,9 +134,11 @@ final class Connections {
   }
 
   private void addToRecord(long source, long change) {
-    records
-        .getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS))
-        .add(change, clock.nowMicros());
+    if (source != lastSource || lastRecord == null) {
+      lastSource = source;
+      lastRecord = records.getOrAdd(source, () -> new DecayingSum(Shares.MEMORY_MICROS));
+    }
+    lastRecord.add(change, clock.nowMicros());
   }
 
   private void countFailure(int throttles) {
@@ -147,7 +154,10 @@ final class Connections {
   }
 
   private long recordOf(long source) {
-    DecayingSum record = records.get(source);
-    return record == null ? 0 : Math.round(record.get(clock.nowMicros()));
+    if (source != lastSource) {
+      lastSource = source;
+      lastRecord = records.get(source);
+    }
+    return lastRecord == null ? 0 : Math.round(lastRecord.get(clock.nowMicros()));
   }
 }

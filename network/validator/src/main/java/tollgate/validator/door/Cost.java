@@ -61,10 +61,9 @@ final class Cost {
         + (isNew ? ofProgram(programBytes) : 0);
   }
 
-  /** The part of that which a door pays whether or not it admits it. */
-  static long ofChecking(Deployment deployment, int bytes, boolean isNew) {
-    return of(deployment, bytes, 0, false)
-        + (isNew ? NEW_PROGRAM + programBytes(deployment) / BYTES_PER_UNIT : 0);
+  /** What a door pays for a new program, whether or not it admits it. */
+  static long ofCheckingProgram(Deployment deployment) {
+    return NEW_PROGRAM + programBytes(deployment) / BYTES_PER_UNIT;
   }
 
   private static int programBytes(Deployment deployment) {

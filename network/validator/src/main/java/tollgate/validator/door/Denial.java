@@ -1,5 +1,9 @@
 package tollgate.validator.door;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.answer.Unavailable.Reason;
 import tollgate.validator.metrics.Count;
@@ -50,6 +54,9 @@ enum Denial {
       Reason.THROTTLED,
       "room is short, and goes first to payers that have lately had less; try again shortly");
 
+  private static final Map<String, Denial> BY_MESSAGE =
+      Stream.of(values()).collect(Collectors.toMap(it -> it.answer.message(), it -> it));
+
   final Count count;
 
   @SuppressWarnings("ImmutableEnumChecker") // It is a record of an enum and a string.
@@ -58,5 +65,9 @@ enum Denial {
   Denial(Count count, Reason reason, String message) {
     this.count = count;
     this.answer = new Unavailable(reason, message);
+  }
+
+  static @Nullable Denial of(Unavailable answer) {
+    return BY_MESSAGE.get(answer.message());
   }
 }

@@ -1,10 +1,12 @@
 package tollgate.validator.door;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -48,6 +50,16 @@ public final class Door {
   static final Unavailable UNDECIDED =
       new Unavailable(Unavailable.Reason.BEHIND, "the window's last cuts are not certified yet");
 
+  private static final Set<Denial> FOR_ALL =
+      EnumSet.of(
+          Denial.BACKLOG,
+          Denial.RETRY,
+          Denial.UNHEARD,
+          Denial.CROWDED,
+          Denial.PAYER_QUEUED,
+          Denial.DISK,
+          Denial.IDS);
+
   private final Loop loop;
   private final Executor executor;
   private final Verdicts verdicts;
@@ -84,33 +96,65 @@ public final class Door {
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict, lane::microsUntilBlock);
   }
 
-  /** With {@code closed}, only bytes that are no deployment at all get another answer. */
+  /**
+   * With {@code closed}, only bytes that are no deployment at all get another answer.
+   *
+   * @param answerTo gives who is to be answered, by position
+   */
   public void submit(
-      long source, Arrival arrival, Optional<Unavailable> closed, Consumer<Admission> answer) {
-    metrics.count(Count.SUBMITTED);
-    Consumer<Admission> counted = answer.andThen(admission -> note(source, admission));
-    switch (arrival.read().then(verdicts::checkNetwork)) {
-      case Verdict.Rejected<Deployment>(Invalid reason) ->
-          counted.accept(new Admission.Rejected(reason));
-      case Verdict.Valid<Deployment>(Deployment read) -> {
-        if (arrival.isRetry()) {
-          lane.gate().holdBackAsRetry(read.id());
-        }
-        Submission submission =
-            new Submission(
-                source,
-                arrival.bytes(),
-                read,
-                arrival.payer(),
-                lane.programInLedger(read.programHash()),
-                loop.nowMicros(),
-                counted);
-        if (closed.isPresent()) {
-          submission.turnAway(closed.get());
-        } else {
-          screen(submission);
-        }
-      }
+      long source,
+      List<Arrival> batch,
+      Optional<Unavailable> closed,
+      IntFunction<Consumer<Admission>> answerTo) {
+    Gate gate = lane.gate();
+    metrics.count(Count.SUBMITTED, batch.size());
+    gate.prefetch(batch, Arrival::id);
+    gate.shares.prefetch(batch, Arrival::payer);
+    boolean hasDiskForAll = history.ration().admitsDear();
+    gate.clock.holdFor(
+        () -> {
+          for (int i = 0; i < batch.size(); i++) {
+            submit(source, batch.get(i), closed, hasDiskForAll, answerTo.apply(i));
+          }
+        });
+  }
+
+  private void submit(
+      long source,
+      Arrival arrival,
+      Optional<Unavailable> closed,
+      boolean hasDiskForAll,
+      Consumer<Admission> answer) {
+    Consumer<Admission> counted =
+        admission -> {
+          answer.accept(admission);
+          note(source, admission);
+        };
+    Verdict<Deployment> verdict =
+        arrival.read() instanceof Verdict.Valid<Deployment>(Deployment it)
+            ? verdicts.checkNetwork(it)
+            : arrival.read();
+    if (verdict instanceof Verdict.Rejected<Deployment>(Invalid reason)) {
+      counted.accept(new Admission.Rejected(reason));
+      return;
+    }
+    Deployment read = verdict.orThrow();
+    if (arrival.isRetry()) {
+      lane.gate().holdBackAsRetry(read.id());
+    }
+    Submission submission =
+        new Submission(
+            source,
+            arrival.bytes(),
+            read,
+            arrival.payer(),
+            lane.programInLedger(read.programHash()),
+            lane.gate().clock.nowMicros(),
+            counted);
+    if (closed.isPresent()) {
+      submission.turnAway(closed.get());
+    } else {
+      screen(submission, hasDiskForAll);
     }
   }
 
@@ -126,14 +170,7 @@ public final class Door {
   public static boolean isShut(Unavailable why) {
     return switch (why.reason()) {
       case STALE, BEHIND -> !why.equals(UNDECIDED);
-      default ->
-          why.equals(Denial.BACKLOG.answer)
-              || why.equals(Denial.RETRY.answer)
-              || why.equals(Denial.UNHEARD.answer)
-              || why.equals(Denial.CROWDED.answer)
-              || why.equals(Denial.PAYER_QUEUED.answer)
-              || why.equals(Denial.DISK.answer)
-              || why.equals(Denial.IDS.answer);
+      default -> FOR_ALL.contains(Denial.of(why));
     };
   }
 
@@ -143,7 +180,7 @@ public final class Door {
   }
 
   /** The checks that cost next to nothing. */
-  private void screen(Submission submission) {
+  private void screen(Submission submission, boolean hasDiskForAll) {
     Deployment deployment = submission.deployment();
     if (deployment.window().untilMs() < executor.executedTimeMs()) {
       answerFromHistory(submission, Door::fateOfLate);
@@ -153,23 +190,27 @@ public final class Door {
       deny(submission, Denial.QUEUE_FULL);
     } else {
       Claim claim = lane.claimOf(submission, 0);
-      denialOf(submission, claim)
-          .ifPresentOrElse(why -> deny(submission, why), () -> queue(submission, claim));
+      Optional<Denial> denial = denialOf(submission, claim, hasDiskForAll);
+      if (denial.isPresent()) {
+        deny(submission, denial.get());
+      } else {
+        queue(submission, claim);
+      }
     }
   }
 
   /** A copy of what is pending here takes no room, so a client may always come back to wait. */
-  private Optional<Denial> denialOf(Submission submission, Claim claim) {
+  private Optional<Denial> denialOf(Submission submission, Claim claim, boolean hasDiskForAll) {
     if (lane.isPending(submission.deployment().id())) {
       return Optional.empty();
     }
-    if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
+    if (lag.isLong(executor.executedHeight(), submission.submittedMicros())) {
       return Optional.of(Denial.LAGGING);
     }
     if (lane.isUnheard()) {
       return Optional.of(Denial.UNHEARD);
     }
-    if (!hasDiskFor(submission, 0)) {
+    if (!hasDiskForAll && !hasDiskFor(submission, 0)) {
       return Optional.of(Denial.DISK);
     }
     Gate gate = lane.gate();
@@ -191,7 +232,8 @@ public final class Door {
   private void queue(Submission submission, Claim claim) {
     Gate gate = lane.gate();
     if (gate.connections.isPromising(submission.source(), submission.checkCost())) {
-      prompt.add(submission.whenAnswered(gate.onChecking(claim)));
+      submission.whenAnswered(gate.onChecking(claim));
+      prompt.add(submission);
     } else {
       doubtful.add(submission);
     }
@@ -269,30 +311,31 @@ public final class Door {
   private void concludeAtOnce(List<Inspection> results, LongConsumer done) {
     long admittedCost = 0;
     for (Inspection result : results) {
-      if (result instanceof Inspection.Judged(var submission) && mayLackReceipt(submission)) {
-        answerFromHistory(submission, Door::fateOfJudged);
-        continue;
-      }
-      Admission admission = conclude(result);
-      boolean isNew = admission instanceof Admission.Admitted it && it.isNew();
-      admittedCost += isNew ? result.submission().checkCost() : 0;
-      result.submission().answer().accept(admission);
+      admittedCost += answer(result);
     }
     lane.offer();
     done.accept(admittedCost);
   }
 
-  private Admission conclude(Inspection inspection) {
-    return switch (inspection) {
-      case Inspection.Answered(_, var admission) -> admission;
-      case Inspection.Judged(var submission) ->
-          new Admission.Admitted(submission.deployment().id(), false);
-      case Inspection.Passed(var submission, long balance, var pending, var lack) ->
-          lack == null || lane.gate().shares.hasRunLately(submission.payer())
-              ? admit(submission, balance, pending)
-              : new Admission.NotAdmitted(lack);
-      case Inspection.Fresh _ -> throw new IllegalStateException("proofs were not checked");
-    };
+  /** Returns the cost of its check if it is admitted, and new here. */
+  private long answer(Inspection result) {
+    Submission submission = result.submission();
+    if (result instanceof Inspection.Judged && mayLackReceipt(submission)) {
+      answerFromHistory(submission, Door::fateOfJudged);
+      return 0;
+    }
+    Admission admission =
+        switch (result) {
+          case Inspection.Passed(_, long balance, var pending, var lack) ->
+              lack == null || lane.gate().shares.hasRunLately(submission.payer())
+                  ? admit(submission, balance, pending)
+                  : new Admission.NotAdmitted(lack);
+          case Inspection.Answered(_, var given) -> given;
+          case Inspection.Judged _ -> new Admission.Admitted(submission.deployment().id(), false);
+          case Inspection.Fresh _ -> throw new IllegalStateException("proofs were not checked");
+        };
+    submission.answer(admission);
+    return admission instanceof Admission.Admitted it && it.isNew() ? submission.checkCost() : 0;
   }
 
   /** A draw that is short is for the merge to refuse: only that refusal is final and certified. */
@@ -310,7 +353,7 @@ public final class Door {
       return new Admission.NotAdmitted(denial.get().answer);
     }
     history.ration().onAdmitted();
-    metrics.time(Stage.DOOR, loop.nowMicros() - submission.submittedMicros());
+    metrics.time(Stage.DOOR, lane.gate().clock.nowMicros() - submission.submittedMicros());
     return new Admission.Admitted(pending.id(), true);
   }
 
@@ -327,8 +370,7 @@ public final class Door {
         lookups -> fateOf.apply(submission.deployment(), lookups),
         fate -> {
           switch (fate) {
-            case Answer.Given<Admission>(Admission admission) ->
-                submission.answer().accept(admission);
+            case Answer.Given<Admission>(Admission admission) -> submission.answer(admission);
             case Answer.Withheld<Admission>(Unavailable why) -> submission.turnAway(why);
           }
         });
@@ -370,9 +412,11 @@ public final class Door {
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
-        metrics.count(Count.DENIED_CROWDED, why.equals(Denial.CROWDED.answer) ? 1 : 0);
-        metrics.count(Denial.IDS.count, why.equals(Denial.IDS.answer) ? 1 : 0);
-        metrics.count(Denial.PAYER_QUEUED.count, why.equals(Denial.PAYER_QUEUED.answer) ? 1 : 0);
+        // The ledger gives these, so they have not been counted as they were denied.
+        Denial denial = Denial.of(why);
+        if (denial == Denial.CROWDED || denial == Denial.IDS || denial == Denial.PAYER_QUEUED) {
+          metrics.count(denial.count);
+        }
         boolean isUnfunded = why.reason() == Unavailable.Reason.SHORT_OF_FUNDS;
         metrics.count(Count.DENIED_UNFUNDED, isUnfunded ? 1 : 0);
         if (isUnfunded

@@ -16,6 +16,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Dropped;
+import tollgate.state.Ledger;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.answer.Unavailable.Reason;
 import tollgate.validator.execution.CheckedBlock;
@@ -193,8 +194,9 @@ public final class Lane {
     orphans.onExecuted(cut, place);
     passedOver.onCut(mempool.size() == 0 || cut.hasBlockOf(self), cut.times().finalMicros());
     Consumer<Pending> judged = pending -> onJudged(pending, cut);
-    for (Receipt receipt : cut.applied().receipts()) {
-      ifPending(receipt.id(), judged);
+    List<Receipt> receipts = cut.applied().receipts();
+    for (int i = 0; i < receipts.size() && mempool.size() > 0; i++) {
+      ifPending(receipts.get(i).id(), judged);
     }
     for (CheckedBlock block : cut.blocks()) {
       if (block.lane() == self) {
@@ -213,9 +215,9 @@ public final class Lane {
 
   public void onCertified(long height) {
     gate.clock.holdFor(() -> gate.onCertified(height));
+    long nowMicros = loop.nowMicros();
     while (!awaitingCertificate.isEmpty() && awaitingCertificate.element().height() <= height) {
-      metrics.time(
-          Stage.RECEIPT, loop.nowMicros() - awaitingCertificate.remove().submittedMicros());
+      metrics.time(Stage.RECEIPT, nowMicros - awaitingCertificate.remove().submittedMicros());
     }
   }
 
@@ -271,7 +273,8 @@ public final class Lane {
   }
 
   Optional<VerifiedProgram> programInLedger(Hash program) {
-    return executor.ledger().flatMap(ledger -> ledger.program(program));
+    Optional<Ledger> ledger = executor.ledger();
+    return ledger.isEmpty() ? Optional.empty() : ledger.get().program(program);
   }
 
   private boolean ledgerHasProgram(Hash program) {
@@ -279,21 +282,21 @@ public final class Lane {
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
-  private Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
-    return gate.isUnderWay(submission.deployment().id())
+  private Optional<Denial> denialOf(Claim claim, long source, long pausedMicros) {
+    return gate.isUnderWay(claim.id())
         ? Optional.empty()
-        : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
+        : gate.denialOf(claim, source, pausedMicros);
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
   Optional<Denial> admit(Submission submission, Pending pending) {
     Claim claim = claimOf(submission, pending.fuel);
-    Optional<Denial> denial = denialOf(submission, pending.fuel, 0);
+    Optional<Denial> denial = denialOf(claim, submission.source(), 0);
     if (denial.isPresent()) {
       return denial;
     }
     gate.connections.onPassed(submission.source(), claim.cost());
-    mempool.add(pending);
+    mempool.add(pending, gate.clock.nowMicros());
     gate.pause(
         claim,
         submission.source(),
@@ -314,20 +317,23 @@ public final class Lane {
 
   Claim claimOf(Submission submission, long bound) {
     Hash program = submission.deployment().programHash();
-    return submission.claim(bound, !mempool.hasProgram(program) && !ledgerHasProgram(program));
+    boolean isNew =
+        submission.known().isEmpty() && !mempool.hasProgram(program) && !ledgerHasProgram(program);
+    return submission.claim(bound, isNew);
   }
 
   private void afterPause(Submission submission, Pending pending) {
     if (!mempool.holds(pending)) {
       return;
     }
+    Claim claim = claimOf(submission, pending.fuel);
     Optional<Denial> denial =
-        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros);
+        denialOf(claim, submission.source(), loop.nowMicros() - pending.admittedMicros);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       mempool.withdraw(pending, denial.get().answer);
     } else {
-      enter(claimOf(submission, pending.fuel), pending);
+      enter(claim, pending);
       offer();
     }
   }

@@ -91,8 +91,9 @@ final class Mempool {
   }
 
   /** Takes a deployment in. It is proposed once it has been {@link #queue queued}. */
-  void add(Pending pending) {
-    pending.admittedMicros = loop.nowMicros();
+  void add(Pending pending, long nowMicros) {
+    pending.admittedMicros = nowMicros;
+    pending.isHeld = true;
     byId.put(pending.id(), pending);
     bytes += pending.sizeBytes();
   }
@@ -145,7 +146,9 @@ final class Mempool {
 
   /** Takes out one that has a receipt, or that the ledger knows. */
   void removeJudged(Pending pending) {
-    if (byId.remove(pending.id(), pending)) {
+    if (pending.isHeld) {
+      pending.isHeld = false;
+      byId.remove(pending.id());
       sponsors.remove(pending.program.hash(), pending.id());
       onLanded(pending);
       bytes -= pending.sizeBytes();
@@ -172,6 +175,7 @@ final class Mempool {
   Proposal propose(int bytesMax, Predicate<Hash> ledgerHasProgram) {
     Proposal proposal = new Proposal(new ArrayList<>(), new ArrayList<>());
     Set<Hash> attached = new HashSet<>();
+    long nowMicros = loop.nowMicros();
     int room = bytesMax - Payload.OVERHEAD_BYTES_MAX;
     while (!waiting.isEmpty() && proposal.entries().size() < Payload.ENTRIES_MAX) {
       Pending next = waiting.peek();
@@ -200,22 +204,22 @@ final class Mempool {
         attached.add(program);
         carriers.put(program, new Carrier(next.id(), new ArrayList<>(0)));
       }
-      noteProposed(waiting.take());
+      noteProposed(waiting.take(), nowMicros);
       proposal.encoded().add(form.get().bytes().array());
       proposal.entries().add(form.get().entry());
     }
     return proposal;
   }
 
-  private void noteProposed(Pending pending) {
+  private void noteProposed(Pending pending, long nowMicros) {
     pending.isInBlock = true;
     if (pending.proposals++ == 0) {
-      pending.proposedMicros = loop.nowMicros();
+      pending.proposedMicros = nowMicros;
       metrics.time(Stage.MEMPOOL, pending.proposedMicros - pending.admittedMicros);
     }
   }
 
   boolean holds(Pending pending) {
-    return pending.equals(byId.get(pending.id()));
+    return pending.isHeld;
   }
 }

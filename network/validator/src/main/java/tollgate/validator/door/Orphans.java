@@ -144,13 +144,14 @@ final class Orphans {
     }
     door.submit(
         Long.MIN_VALUE + orphan.lane,
-        Arrival.of(deployment.toBytes(), /* isRetry= */ true),
+        List.of(Arrival.of(deployment.toBytes(), /* isRetry= */ true)),
         Optional.empty(),
-        admission -> {
-          if (!mayNeedSendingAgain(admission)) {
-            forget(orphan.id);
-          }
-        });
+        _ ->
+            admission -> {
+              if (!mayNeedSendingAgain(admission)) {
+                forget(orphan.id);
+              }
+            });
   }
 
   /** One that was just admitted may yet lose its room. */

@@ -19,6 +19,9 @@ final class Pending {
   int proposals;
   int timesCrowdedOut;
 
+  /** Whether it is in the pool. */
+  boolean isHeld;
+
   /** Whether a cut has dropped it for want of its program, which must now be in its own block. */
   boolean needsProgram;
 

@@ -1,6 +1,7 @@
 package tollgate.validator.door;
 
 import java.util.List;
+import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.codec.RecentRows;
@@ -61,8 +62,8 @@ final class Shares {
     this.clock = clock;
   }
 
-  void prefetch(List<Claim> claims) {
-    payers.prefetch(claims, Claim::payer);
+  <T> void prefetch(List<T> items, Function<T, Hash> payerOf) {
+    payers.prefetch(items, payerOf);
   }
 
   int rankOf(Claim claim) {
