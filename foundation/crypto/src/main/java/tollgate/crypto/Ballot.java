@@ -28,6 +28,20 @@ public record Ballot(Kind kind, long number, Hash digest) {
     return new Ballot(in.tag(KINDS), in.nat(), in.hash());
   }
 
+  /** A record's own methods are slow until they are hot. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Ballot it
+        && number == it.number
+        && kind == it.kind
+        && digest.equals(it.digest);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * Long.hashCode(number) + kind.ordinal()) + digest.hashCode();
+  }
+
   public Encoder encode(Encoder out) {
     return out.tag(kind).nat(number).hash(digest);
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Invariant;
@@ -31,6 +32,11 @@ public final class Log {
   /** Records are gathered into writes of about this size. */
   private static final int WRITE_BYTES = 128 << 10;
 
+  private static final byte[] BLANK_HEADER = new byte[RecordHeader.BYTES];
+
+  /** A record that has yet to be written, and how much was durable when it was appended. */
+  private record Waiting(int length, Consumer<Encoder> writer, long synced) {}
+
   private final Disk disk;
   private final String name;
   private final long segmentBytes;
@@ -40,7 +46,7 @@ public final class Log {
 
   // Guarded by bufferLock.
   private final Object bufferLock = new Object();
-  private List<byte[]> buffer = new ArrayList<>();
+  private List<Waiting> buffer = new ArrayList<>();
   private long end;
 
   // Guarded by this.
@@ -76,11 +82,18 @@ public final class Log {
 
   /** Adds a record, which no one may then change, and returns its position. */
   public long append(byte[] record) {
+    return append(record.length, out -> out.raw(record));
+  }
+
+  /**
+   * The same for a record that is encoded only as it is written, by whichever thread does that. So
+   * the caller copies nothing, and the writer may read only what never changes.
+   */
+  public long append(int length, Consumer<Encoder> writer) {
     synchronized (bufferLock) {
       long position = end;
-      buffer.add(RecordHeader.of(record, synced).encode(position));
-      buffer.add(record);
-      end += RecordHeader.BYTES + record.length;
+      buffer.add(new Waiting(length, writer, synced));
+      end += RecordHeader.BYTES + length;
       return position;
     }
   }
@@ -120,7 +133,7 @@ public final class Log {
 
   /** Hands the buffer to the operating system, which outlives this process but not a power cut. */
   public synchronized void flush() {
-    List<byte[]> taken;
+    List<Waiting> taken;
     synchronized (bufferLock) {
       if (buffer.isEmpty()) {
         return;
@@ -135,23 +148,30 @@ public final class Log {
       hasUnsyncedNames = true;
     }
     Disk.File file = segments.lastEntry().getValue();
-    long bytes = 0;
-    for (byte[] part : taken) {
-      bytes += part.length;
-      if (gathered.size() + part.length > WRITE_BYTES) {
+    long position = written;
+    gathered.reset();
+    for (Waiting record : taken) {
+      gather(record, position);
+      position += RecordHeader.BYTES + record.length;
+      if (gathered.size() >= WRITE_BYTES) {
         writeGathered(file);
-      }
-      if (part.length > WRITE_BYTES) {
-        file.append(part);
-      } else {
-        gathered.raw(part);
       }
     }
     writeGathered(file);
-    written += bytes;
+    written = position;
     if (!unsynced.contains(file)) {
       unsynced.add(file);
     }
+  }
+
+  private void gather(Waiting record, long position) {
+    int start = gathered.size();
+    record.writer.accept(gathered.raw(BLANK_HEADER));
+    Invariant.check(
+        gathered.size() - start == RecordHeader.BYTES + record.length,
+        "a record is as long as was said");
+    gathered.writeTo(
+        (bytes, _) -> RecordHeader.fillIn(bytes, start, record.length, record.synced, position));
   }
 
   private void writeGathered(Disk.File file) {

@@ -13,14 +13,14 @@ import java.util.zip.CRC32C;
 record RecordHeader(int length, long synced, int checksum) {
   static final int BYTES = 20;
 
-  static RecordHeader of(byte[] record, long synced) {
-    return new RecordHeader(record.length, synced, crc(record, 0, record.length));
-  }
-
-  /** The header's own checksum covers its position, so bytes that look like one elsewhere fail. */
-  byte[] encode(long position) {
-    ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(length).putLong(synced).putInt(checksum);
-    return out.putInt(seal(out.array(), 0, position)).array();
+  /**
+   * Writes the header of the record that follows it in an array. The header's own checksum covers
+   * its position, so bytes that look like one elsewhere fail.
+   */
+  static void fillIn(byte[] bytes, int offset, int length, long synced, long position) {
+    ByteBuffer out = ByteBuffer.wrap(bytes, offset, BYTES);
+    out.putInt(length).putLong(synced).putInt(crc(bytes, offset + BYTES, length));
+    out.putInt(seal(bytes, offset, position));
   }
 
   static Optional<byte[]> readRecord(Disk.File file, long start, long position) {

@@ -72,7 +72,9 @@ final class Allowance {
     this.shareBytes = poolBytes / lanes;
     this.costs = costs;
     this.owedByLane = new HashMap<>(queued);
-    this.owedBytes = queued.values().stream().mapToLong(it -> it).sum();
+    for (long bytes : owedByLane.values()) {
+      owedBytes += bytes;
+    }
   }
 
   static Allowance none() {
@@ -111,9 +113,11 @@ final class Allowance {
   }
 
   private long owedBy(int lane) {
-    unsplit.forEach(blocks -> blocks.get().forEach(this::add));
-    unsplit.clear();
-    unsplitBytes = 0;
+    if (!unsplit.isEmpty()) {
+      unsplit.forEach(blocks -> blocks.get().forEach(this::add));
+      unsplit.clear();
+      unsplitBytes = 0;
+    }
     return owedByLane.getOrDefault(lane, 0L);
   }
 

@@ -92,9 +92,8 @@ final class Archive {
   }
 
   void append(FinalCut cut) {
-    long cutPosition = log.append(cut.cut().encode(new Encoder().u8(CUT)).toArray());
-    long blocksPosition =
-        log.append(Encoder.bytesOf(out -> out.u8(BLOCKS).list(cut.blocks(), Block::encode)));
+    long cutPosition = log.append(Encoder.bytesOf(out -> cut.cut().encode(out.u8(CUT))));
+    long blocksPosition = Block.appendTo(log, new byte[] {BLOCKS}, cut.blocks());
     index(new Place(cut.cut().height(), cut.cut().link(), cutPosition, blocksPosition));
   }
 

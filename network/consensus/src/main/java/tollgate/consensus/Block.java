@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.Comparator;
+import java.util.List;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -10,6 +11,7 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.Scheme;
 import tollgate.crypto.Signer;
+import tollgate.host.Log;
 
 /** A payload that a validator proposes in its own lane. Blocks compare by identity. */
 public final class Block {
@@ -93,6 +95,21 @@ public final class Block {
 
   void encode(Encoder out) {
     out.nat(id.lane).nat(id.sequence).bytes(payload).bytes(signature.array());
+  }
+
+  /** Adds to a log a record of some bytes and then the blocks, which are not copied meanwhile. */
+  static long appendTo(Log log, byte[] head, List<Block> blocks) {
+    int length = head.length + natBytes(blocks.size());
+    for (Block block : blocks) {
+      length += natBytes(block.id.lane) + natBytes(block.id.sequence);
+      length += natBytes(block.id.payloadBytes) + block.id.payloadBytes;
+      length += natBytes(block.signature.length()) + block.signature.length();
+    }
+    return log.append(length, out -> out.raw(head).list(blocks, Block::encode));
+  }
+
+  private static int natBytes(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
   }
 
   public Id id() {

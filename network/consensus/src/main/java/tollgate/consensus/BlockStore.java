@@ -1,17 +1,12 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +28,35 @@ final class BlockStore {
   /** In a stall no leader has passed a block over, and sending it again would deepen the stall. */
   private static final int LIFE_CUTS = 20;
 
-  record Held(Block block, long arrivedMicros, long arrivedHeight) {}
+  static final class Held {
+    private final Block block;
+    private final long arrivedMicros;
+    private final long arrivedHeight;
+    private boolean isUnshared;
 
-  private static final class Lane {
-    final NavigableMap<Long, Held> bySequence = new TreeMap<>();
-    long bytes;
+    private Held(Block block, long arrivedMicros, long arrivedHeight) {
+      this.block = block;
+      this.arrivedMicros = arrivedMicros;
+      this.arrivedHeight = arrivedHeight;
+    }
+
+    Block block() {
+      return block;
+    }
+
+    long arrivedMicros() {
+      return arrivedMicros;
+    }
   }
 
   private final Context context;
   private final Application application;
-  private final List<Lane> lanes;
-  private final Map<Block.Id, Held> byId = new LinkedHashMap<>();
+  private final HeldLane[] lanes;
+
+  /** Those that are shunned, or whose place in their lane was taken. */
+  private final Map<Block.Id, Held> placeless = new LinkedHashMap<>();
+
   private final NavigableMap<Long, Cut> promisedByView = new TreeMap<>();
-  private final Set<Block.Id> unshared = new HashSet<>();
   private long heldBytes;
   private long arrivals;
   private long sweptHeight;
@@ -53,11 +64,12 @@ final class BlockStore {
   BlockStore(Context context, Application application) {
     this.context = context;
     this.application = application;
-    lanes = Stream.generate(Lane::new).limit(context.committee().size()).toList();
+    lanes =
+        Stream.generate(HeldLane::new).limit(context.committee().size()).toArray(HeldLane[]::new);
   }
 
   int laneBytesMax() {
-    return Math.max(LANE_BYTES_MIN, ALL_LANES_BYTES / lanes.size());
+    return Math.max(LANE_BYTES_MIN, ALL_LANES_BYTES / lanes.length);
   }
 
   /** How many blocks have arrived since the start, in all lanes. */
@@ -66,8 +78,16 @@ final class BlockStore {
   }
 
   @Nullable Block get(Block.Id id) {
-    Held held = byId.get(id);
+    Held held = find(id);
     return held == null ? null : held.block;
+  }
+
+  private @Nullable Held find(Block.Id id) {
+    Held held = id.lane() < lanes.length ? lanes[id.lane()].at(id.sequence()) : null;
+    if (held != null && held.block.id().equals(id)) {
+      return held;
+    }
+    return placeless.isEmpty() ? null : placeless.get(id);
   }
 
   /** The blocks, if we hold them all. */
@@ -84,21 +104,25 @@ final class BlockStore {
   }
 
   /** A lane's blocks after a sequence number, in order. */
-  Collection<Held> after(int lane, long sequence) {
-    NavigableMap<Long, Held> held = lanes.get(lane).bySequence;
-    return held.isEmpty() ? List.of() : held.tailMap(sequence, false).values();
+  List<Held> after(int lane, long sequence) {
+    return lanes[lane].after(sequence);
   }
 
   /** Such a block is held only for a cut that names it, and has no place in its lane. */
-  boolean isShunned(Block block) {
-    return application.shuns(block);
+  boolean shunsAny(List<Block> blocks) {
+    for (Block block : blocks) {
+      if (application.shuns(block)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether to take a block that no one asked for. */
   boolean hasRoomFor(Block block) {
-    Lane lane = lanes.get(block.lane());
-    return !lane.bySequence.containsKey(block.id().sequence())
-        && lane.bySequence.size() < LANE_BLOCKS_MAX
+    HeldLane lane = lanes[block.lane()];
+    return lane.at(block.id().sequence()) == null
+        && lane.size() < LANE_BLOCKS_MAX
         && lane.bytes + block.sizeBytes() <= laneBytesMax();
   }
 
@@ -109,11 +133,11 @@ final class BlockStore {
 
   /** Keeps a block whose signature holds. */
   void add(Block block) {
-    Held held = new Held(block, context.nowMicros(), sweptHeight);
-    if (byId.putIfAbsent(block.id(), held) == null) {
-      Lane lane = lanes.get(block.lane());
-      if (!isShunned(block)) {
-        lane.bySequence.putIfAbsent(block.id().sequence(), held);
+    if (find(block.id()) == null) {
+      Held held = new Held(block, context.nowMicros(), sweptHeight);
+      HeldLane lane = lanes[block.lane()];
+      if (application.shuns(block) || !lane.add(held)) {
+        placeless.put(block.id(), held);
       }
       lane.bytes += block.sizeBytes();
       heldBytes += block.sizeBytes();
@@ -124,24 +148,28 @@ final class BlockStore {
 
   /** Notes that a block that we hold has not been sent to everyone. */
   void markUnshared(Block block) {
-    unshared.add(block.id());
+    Held held = find(block.id());
+    if (held != null) {
+      held.isUnshared = true;
+    }
   }
 
   /** Returns our copies of those that were unshared until now. */
   List<Block> markShared(List<Block> blocks) {
-    if (unshared.isEmpty()) {
-      return List.of();
+    List<Block> marked = new ArrayList<>(0);
+    for (Block block : blocks) {
+      Held held = find(block.id());
+      if (held != null && held.isUnshared) {
+        held.isUnshared = false;
+        marked.add(held.block);
+      }
     }
-    return blocks.stream()
-        .map(Block::id)
-        .filter(unshared::remove)
-        .map(this::get)
-        .filter(Objects::nonNull)
-        .toList();
+    return marked;
   }
 
   boolean isUnshared(Block block) {
-    return unshared.contains(block.id());
+    Held held = find(block.id());
+    return held != null && held.isUnshared;
   }
 
   /**
@@ -160,34 +188,41 @@ final class BlockStore {
 
   /** Lets go of a block that is final. */
   void release(Block block) {
-    Held held = byId.remove(block.id());
+    Held held = find(block.id());
     if (held != null) {
-      Lane lane = lanes.get(block.lane());
-      lane.bySequence.remove(block.id().sequence(), held);
+      HeldLane lane = lanes[block.lane()];
+      if (!lane.remove(held)) {
+        placeless.remove(block.id());
+      }
       lane.bytes -= block.sizeBytes();
       heldBytes -= block.sizeBytes();
-      unshared.remove(block.id());
     }
   }
 
   /** Drops the blocks that history has passed or no leader has taken, unless a cut names them. */
-  void sweep(Anchor delivered, Stream<Cut> naming) {
+  void sweep(Anchor delivered, List<Cut> naming) {
     sweptHeight = delivered.height();
     promisedByView.headMap(delivered.cut().view(), true).clear();
-    Set<Block.Id> named =
-        Stream.concat(promisedByView.values().stream(), naming)
-            .map(Cut::blocks)
-            .flatMap(List::stream)
-            .collect(Collectors.toSet());
-    for (Held held : List.copyOf(byId.values())) {
+    long bornMicros = context.nowMicros() - LIFE_MICROS;
+    List<Held> all = new ArrayList<>(placeless.values());
+    for (HeldLane lane : lanes) {
+      all.addAll(lane.after(-1));
+    }
+    Map<Block.Id, Block> stale = new LinkedHashMap<>();
+    for (Held held : all) {
       Block.Id id = held.block.id();
-      if (!named.contains(id)
-          && (id.sequence() <= delivered.sequences().of(id.lane())
-              || (context.microsSince(held.arrivedMicros) > LIFE_MICROS
-                  && sweptHeight - held.arrivedHeight > LIFE_CUTS))) {
-        release(held.block);
-        application.onBlockDropped(held.block);
+      if (id.sequence() <= delivered.sequences().of(id.lane())
+          || (held.arrivedMicros < bornMicros && sweptHeight - held.arrivedHeight > LIFE_CUTS)) {
+        stale.put(id, held.block);
       }
+    }
+    if (!stale.isEmpty()) {
+      Stream.concat(promisedByView.values().stream(), naming.stream())
+          .forEach(cut -> cut.blocks().forEach(stale::remove));
+    }
+    for (Block block : stale.values()) {
+      release(block);
+      application.onBlockDropped(block);
     }
   }
 }

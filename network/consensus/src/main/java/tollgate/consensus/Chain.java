@@ -2,14 +2,16 @@ package tollgate.consensus;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -60,6 +62,9 @@ final class Chain {
 
   /** The undelivered decided cuts at or above a height, newest first. */
   List<Cut> decidedFrom(long height) {
+    if (decidedByView.isEmpty()) {
+      return List.of();
+    }
     return decidedByView.descendingMap().values().stream()
         .takeWhile(cut -> cut.height() >= height)
         .toList();
@@ -123,20 +128,27 @@ final class Chain {
 
   /** The open cuts from the tip up to one, oldest first, if we hold them all. */
   Optional<List<Cut>> pathTo(Cut newest) {
-    Deque<Cut> path = new ArrayDeque<>();
+    List<Cut> path = new ArrayList<>();
     Cut cut = newest;
     while (cut != null && cut.view() > tip.cut().view()) {
-      path.addFirst(cut);
+      path.add(cut);
       cut = get(cut.parent());
     }
-    return cut == null ? Optional.empty() : Optional.of(List.copyOf(path));
+    Collections.reverse(path);
+    return cut == null ? Optional.empty() : Optional.of(path);
   }
 
   /** Each lane's last sequence number at a cut, if we hold the way to it and the way is valid. */
   Optional<Sequences> sequencesAt(Cut cut) {
-    return pathTo(cut)
-        .map(path -> path.stream().flatMap(each -> each.blocks().stream()).toList())
-        .flatMap(tip.sequences()::after);
+    Optional<List<Cut>> path = pathTo(cut);
+    if (path.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Block.Id> blocks = new ArrayList<>();
+    for (Cut each : path.get()) {
+      blocks.addAll(each.blocks());
+    }
+    return tip.sequences().after(blocks);
   }
 
   /**
@@ -212,35 +224,52 @@ final class Chain {
     if (next != null) {
       return isTooFarBehind() ? List.of() : List.of(next);
     }
-    List<Cut.Link> missing = new ArrayList<>();
-    List<Cut.Link> heads = new ArrayList<>();
-    Optional.ofNullable(certificates.newestNotarized()).ifPresent(heads::add);
-    Optional.ofNullable(proposal(certificates.currentView()))
-        .map(Cut::parent)
-        .filter(certificates::isNotarized)
-        .ifPresent(heads::add);
-    for (Cut.Link link : heads) {
-      for (Cut cut = open.get(link); cut != null; cut = open.get(link)) {
-        link = cut.parent();
-      }
-      if (link.view() > tip.cut().view() && !missing.contains(link)) {
-        missing.add(link);
-      }
+    List<Cut.Link> missing = new ArrayList<>(0);
+    Cut.Link notarized = certificates.newestNotarized();
+    if (notarized != null) {
+      addFirstMissing(notarized, missing);
+    }
+    Cut proposed = proposal(certificates.currentView());
+    if (proposed != null
+        && !proposed.parent().equals(notarized)
+        && certificates.isNotarized(proposed.parent())) {
+      addFirstMissing(proposed.parent(), missing);
     }
     return missing;
   }
 
+  private void addFirstMissing(Cut.Link head, List<Cut.Link> missing) {
+    Cut.Link link = head;
+    for (Cut cut = open.get(link); cut != null; cut = open.get(link)) {
+      link = cut.parent();
+    }
+    if (link.view() > tip.cut().view() && !missing.contains(link)) {
+      missing.add(link);
+    }
+  }
+
   /** The cuts whose blocks are worth fetching now, oldest first. */
-  Stream<Cut> upcoming() {
-    return isLinkedUp() && decidedByView.size() < LOOKAHEAD_CUTS
-        ? undelivered()
-        : decidedByView.values().stream().limit(LOOKAHEAD_CUTS);
+  List<Cut> upcoming() {
+    List<Cut> cuts = new ArrayList<>();
+    addUpTo(LOOKAHEAD_CUTS, decidedByView.values(), cuts);
+    if (isLinkedUp() && cuts.size() < LOOKAHEAD_CUTS) {
+      addUpTo(2 * LOOKAHEAD_CUTS, open.values(), cuts);
+    }
+    return cuts;
   }
 
   /** The cuts whose blocks we keep: the next decided ones, and all that are open. */
-  Stream<Cut> undelivered() {
-    return Stream.concat(
-        decidedByView.values().stream().limit(4 * LOOKAHEAD_CUTS), open.values().stream());
+  List<Cut> undelivered() {
+    List<Cut> cuts = new ArrayList<>();
+    addUpTo(4 * LOOKAHEAD_CUTS, decidedByView.values(), cuts);
+    cuts.addAll(open.values());
+    return cuts;
+  }
+
+  private static void addUpTo(int size, Collection<Cut> from, List<Cut> to) {
+    for (Iterator<Cut> rest = from.iterator(); rest.hasNext() && to.size() < size; ) {
+      to.add(rest.next());
+    }
   }
 
   private Cut.@Nullable Link nextOnWalk() {

@@ -1,7 +1,9 @@
 package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -93,21 +95,24 @@ final class ClockWatch {
 
   /** The peers that have not shown that they vote, since they last had no link or were silent. */
   List<Integer> out() {
-    return IntStream.range(0, askedMicros.length)
-        .filter(peer -> isAway(peer) || !clocks.isShownToVote(peer))
-        .boxed()
-        .toList();
+    List<Integer> out = new ArrayList<>(0);
+    long now = context.nowMicros();
+    for (int peer = 0; peer < askedMicros.length; peer++) {
+      if (isAway(peer, now) || !clocks.isShownToVote(peer)) {
+        out.add(peer);
+      }
+    }
+    return Collections.unmodifiableList(out);
   }
 
-  private boolean isAway(int peer) {
-    return !context.peers().isLinked(peer) || isSilent(peer);
+  private boolean isAway(int peer, long nowMicros) {
+    return !context.peers().isLinked(peer) || isSilent(peer, nowMicros - ROUND_MICROS);
   }
 
   /**
    * Its last frames may have come after the poll set out. One that hears nothing may still send.
    */
-  private boolean isSilent(int peer) {
-    long sinceMicros = context.nowMicros() - ROUND_MICROS;
+  private boolean isSilent(int peer, long sinceMicros) {
     return (peer != context.self() && askedAgainMicros[peer] < sinceMicros)
         || (askedMicros[peer] < sinceMicros && !context.peers().isHeardSince(peer, sinceMicros));
   }
@@ -171,9 +176,10 @@ final class ClockWatch {
   void onTick(boolean isVoting) {
     clocks.onFinal(order.chain().tip().cut());
     retractIfCarryingEnded();
+    long now = context.nowMicros();
     for (int i = Math.min(askedMicros.length, LOOKS_PER_TICK); i > 0; i--) {
       lookedAt = (lookedAt + 1) % askedMicros.length;
-      if (isAway(lookedAt)) {
+      if (isAway(lookedAt, now)) {
         clocks.setShown(lookedAt, false);
       }
     }

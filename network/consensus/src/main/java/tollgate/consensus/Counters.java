@@ -1,13 +1,14 @@
 package tollgate.consensus;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Running totals for {@link Status}. */
 final class Counters {
-  private final Map<String, Long> counts = new TreeMap<>();
-  private final Map<String, long[]> stages = new TreeMap<>();
+  private final Map<String, Long> counts = new HashMap<>();
+  private final Map<String, long[]> stages = new HashMap<>();
 
   void count(String event) {
     counts.merge(event, 1L, Long::sum);

@@ -23,6 +23,17 @@ public final class Cut {
 
   /** A cut's place in history. */
   public record Link(long view, Hash hash) {
+    /** A record's own methods are slow until they are hot. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Link it && view == it.view && hash.equals(it.hash);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(view) + hash.hashCode();
+    }
+
     static Link decode(Decoder in) {
       return new Link(in.nat(), in.hash());
     }
@@ -53,8 +64,12 @@ public final class Cut {
 
   public Cut(Content content) {
     this.content = content;
-    this.link = new Link(content.view, encode(new Encoder(256)).digest());
-    this.sizeBytes = content.blocks.stream().mapToLong(Block.Id::sizeBytes).sum();
+    this.link = new Link(content.view, Encoder.hashOf(this::encode));
+    long total = 0;
+    for (Block.Id block : content.blocks) {
+      total += block.sizeBytes();
+    }
+    this.sizeBytes = total;
   }
 
   static Cut decode(Decoder in) {

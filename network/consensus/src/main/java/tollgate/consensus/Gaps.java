@@ -66,7 +66,7 @@ final class Gaps {
   }
 
   boolean wants(Block.Id block) {
-    return wantedBlocks.contains(block);
+    return !wantedBlocks.isEmpty() && wantedBlocks.contains(block);
   }
 
   /**
@@ -104,12 +104,16 @@ final class Gaps {
     this.roster = roster;
     nearby = pickIn(context.ownGroup());
     any = pickIn(context.groups().of(context.peers().pickAny()));
+    List<Gap> gaps = find();
+    if (gaps.isEmpty() && dueMicros.isEmpty() && fetcher.owedCount() == 0) {
+      return;
+    }
     long now = context.nowMicros();
     long graceMicros = chain.backlogCuts() > Chain.LOOKAHEAD_CUTS ? 0 : GRACE_MICROS;
     Map<Gap, Long> earlier = dueMicros;
     dueMicros = new LinkedHashMap<>();
     SequencedSet<Gap> due = new LinkedHashSet<>();
-    for (Gap gap : find()) {
+    for (Gap gap : gaps) {
       long dueAt = earlier.getOrDefault(gap, now + graceMicros);
       dueMicros.put(gap, dueAt);
       if (dueAt <= now) {
@@ -122,14 +126,23 @@ final class Gaps {
 
   private List<Gap> find() {
     List<Gap> gaps = new ArrayList<>();
-    chain.missingCuts().forEach(link -> gaps.add(new Gap(link, false)));
-    missingBlocks.clear();
-    wantedBlocks = new HashSet<>();
-    for (Cut cut : chain.upcoming().limit(2 * Chain.LOOKAHEAD_CUTS).toList()) {
+    for (Cut.Link link : chain.missingCuts()) {
+      gaps.add(new Gap(link, false));
+    }
+    if (!missingBlocks.isEmpty()) {
+      missingBlocks.clear();
+      wantedBlocks = new HashSet<>();
+    }
+    for (Cut cut : chain.upcoming()) {
       if (blocks.isPromised(cut) || delivery.isArchived(cut.height())) {
         continue;
       }
-      List<Block.Id> missing = cut.blocks().stream().filter(id -> blocks.get(id) == null).toList();
+      List<Block.Id> missing = new ArrayList<>(0);
+      for (Block.Id id : cut.blocks()) {
+        if (blocks.get(id) == null) {
+          missing.add(id);
+        }
+      }
       if (missing.isEmpty() && cut.view() <= chain.tip().cut().view()) {
         // A replay would otherwise look up each waiting block at every tick.
         blocks.promise(cut);

@@ -6,7 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
 import tollgate.consensus.Message.Blocks;
-import tollgate.crypto.Committee;
+import tollgate.crypto.Scheme;
 import tollgate.crypto.Signatures;
 
 /** The traffic in blocks: ours going out, everyone's coming in, and those that must be fetched. */
@@ -134,7 +134,11 @@ final class Lanes {
       routes.passOn(sender, message, news);
       if (message.hop() == Message.Hop.LAST) {
         // Perhaps only we have fetched it, so it is still to be passed on if its cut fails.
-        news.stream().filter(it -> gaps.wants(it.id())).forEach(order.blocks()::markUnshared);
+        for (Block block : news) {
+          if (gaps.wants(block.id())) {
+            order.blocks().markUnshared(block);
+          }
+        }
       }
     }
   }
@@ -193,7 +197,8 @@ final class Lanes {
 
   void onTick() {
     context.pace().onLoad(application.busyShare());
-    boolean awaitsQueue = ownLane.oldest().filter(unrun::mayHoldBack).isPresent();
+    Block oldest = ownLane.oldest();
+    boolean awaitsQueue = oldest != null && unrun.mayHoldBack(oldest);
     excusedMicros = awaitsQueue ? context.nowMicros() : excusedMicros;
     boolean awaitsTurn = picker.mayLackRoom() && ownLane.payloadOverdueMicros() < LOST_MICROS;
     boolean mayResend = (fitness.isFit() || fitness.hasKeptUp()) && fitness.isInTouch();
@@ -223,10 +228,11 @@ final class Lanes {
   }
 
   private BitSet signedByOwners(List<Block> blocks) {
-    Committee committee = context.committee();
-    return committee
-        .scheme()
-        .verify(blocks.stream().map(block -> block.claim(committee.domain())).toList());
+    List<Scheme.Claim> claims = new ArrayList<>(blocks.size());
+    for (Block block : blocks) {
+      claims.add(block.claim(context.committee().domain()));
+    }
+    return context.committee().scheme().verify(claims);
   }
 
   private boolean isWelcome(Block block) {

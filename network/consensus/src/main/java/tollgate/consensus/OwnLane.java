@@ -1,15 +1,11 @@
 package tollgate.consensus;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.SequencedCollection;
-import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +95,10 @@ final class OwnLane {
   private final Chain chain;
   private final BlockStore blocks;
   private final Routes routes;
-  private final NavigableMap<Long, Pending> pending = new TreeMap<>();
+
+  /** By rising sequence number. */
+  private final List<Pending> pending = new ArrayList<>();
+
   private final Deque<Pending> passedOver = new ArrayDeque<>();
   private int[] leaders = {};
   private OptionalInt successor = OptionalInt.empty();
@@ -165,17 +164,36 @@ final class OwnLane {
 
   /** How long our oldest block has waited to be final. */
   long waitedMicros() {
-    return undecided().isEmpty() ? 0 : context.microsSince(undecided().getFirst().madeMicros);
+    int first = decidedCount();
+    return first == pending.size() ? 0 : context.microsSince(pending.get(first).madeMicros);
   }
 
   /** If we run cuts late, the others are settled by cuts that have yet to be delivered. */
-  private SequencedCollection<Pending> undecided() {
-    return pending.tailMap(chain.tip().sequences().of(context.self()), false).sequencedValues();
+  private List<Pending> undecided() {
+    return pending.subList(decidedCount(), pending.size());
+  }
+
+  private int decidedCount() {
+    return countUpTo(chain.tip().sequences().of(context.self()));
+  }
+
+  private int countUpTo(long sequence) {
+    int count = 0;
+    while (count < pending.size() && pending.get(count).block.id().sequence() <= sequence) {
+      count++;
+    }
+    return count;
   }
 
   /** Whether a late block has gone straight to the leader, and still waits. */
   boolean isPressing() {
-    return undecided().stream().anyMatch(ours -> ours.pressedLeader == routes.leader());
+    for (int i = decidedCount(); i < pending.size(); i++) {
+      int pressed = pending.get(i).pressedLeader;
+      if (pressed != NO_ONE && pressed == routes.leader()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -193,8 +211,8 @@ final class OwnLane {
             .anyMatch(ours -> !mayLackRoom || ours.wait.dueMicros <= chanceMicros);
   }
 
-  Optional<Block> oldest() {
-    return Optional.ofNullable(pending.firstEntry()).map(it -> it.getValue().block);
+  @Nullable Block oldest() {
+    return pending.isEmpty() ? null : pending.getFirst().block;
   }
 
   /** How long our oldest payload has, in whichever blocks. */
@@ -208,13 +226,15 @@ final class OwnLane {
   }
 
   private long microsSinceOldest(ToLongFunction<Wait> moment) {
-    long oldestMicros = context.nowMicros();
-    for (Collection<Pending> some : List.of(undecided(), passedOver)) {
-      for (Pending ours : some) {
-        oldestMicros = Math.min(oldestMicros, moment.applyAsLong(ours.wait));
-      }
+    long now = context.nowMicros();
+    long oldestMicros = now;
+    for (int i = decidedCount(); i < pending.size(); i++) {
+      oldestMicros = Math.min(oldestMicros, moment.applyAsLong(pending.get(i).wait));
     }
-    return context.microsSince(oldestMicros);
+    for (Pending ours : passedOver) {
+      oldestMicros = Math.min(oldestMicros, moment.applyAsLong(ours.wait));
+    }
+    return now - oldestMicros;
   }
 
   /** Says who may take a block that we send now. With none, everyone must get it. */
@@ -232,7 +252,7 @@ final class OwnLane {
   void onSuccessor(OptionalInt likely) {
     if (!likely.equals(successor)) {
       successor = likely;
-      sendToSuccessor(pending.values().stream().map(it -> it.block).toList());
+      sendToSuccessor(pending.stream().map(it -> it.block).toList());
     }
   }
 
@@ -245,8 +265,9 @@ final class OwnLane {
   /** A block that a leader has taken needs no resending, unless that cut fails. */
   void onProposal(Cut cut) {
     for (Block.Id id : cut.blocks()) {
-      Pending ours = id.lane() == context.self() ? pending.get(id.sequence()) : null;
-      if (ours != null) {
+      int count = id.lane() == context.self() ? countUpTo(id.sequence()) : 0;
+      if (count > 0 && pending.get(count - 1).block.id().sequence() == id.sequence()) {
+        Pending ours = pending.get(count - 1);
         context.counters().time("block_to_cut", context.microsSince(ours.madeMicros));
         ours.sentMicros = context.nowMicros() + RESEND_MICROS;
       }
@@ -257,8 +278,9 @@ final class OwnLane {
     // After a jump, a cut that we never saw may have held what seems passed over.
     boolean hasSeenAll = cut.cut().height() == finalHeight + 1;
     finalHeight = cut.cut().height();
-    var settled = pending.headMap(cut.anchor().sequences().of(context.self()), true);
-    for (Pending ours : settled.values()) {
+    List<Pending> settled =
+        pending.subList(0, countUpTo(cut.anchor().sequences().of(context.self())));
+    for (Pending ours : settled) {
       pendingBytes -= ours.block.sizeBytes();
       if (cut.cut().blocks().contains(ours.block.id())) {
         context.counters().time("block_to_final", context.microsSince(ours.madeMicros));
@@ -277,10 +299,14 @@ final class OwnLane {
       offer();
     }
     finalBytes += cut.cut().sizeBytes();
-    Stream.concat(pending.values().stream(), passedOver.stream())
-        .map(ours -> ours.wait)
-        .filter(wait -> wait.dueBytes <= finalBytes)
-        .forEach(wait -> wait.dueMicros = Math.min(wait.dueMicros, context.nowMicros()));
+    pending.forEach(this::noteIfDue);
+    passedOver.forEach(this::noteIfDue);
+  }
+
+  private void noteIfDue(Pending ours) {
+    if (ours.wait.dueBytes <= finalBytes) {
+      ours.wait.dueMicros = Math.min(ours.wait.dueMicros, context.nowMicros());
+    }
   }
 
   /**
@@ -289,8 +315,9 @@ final class OwnLane {
   void onTick(boolean mayBeHeldBack, boolean mayResend) {
     adjustPace();
     long patienceMicros = mayBeHeldBack ? 5 * RESEND_MICROS : RESEND_MICROS;
-    if (undecided().isEmpty()
-        || context.microsSince(undecided().getFirst().sentMicros) < patienceMicros
+    int first = decidedCount();
+    if (first == pending.size()
+        || context.microsSince(pending.get(first).sentMicros) < patienceMicros
         || !mayResend
         || !chain.isLinkedUp()) {
       return;
@@ -315,7 +342,7 @@ final class OwnLane {
     List<Block> unshared = pendingBlocks(/* isShared= */ false);
     if (!unshared.isEmpty()) {
       routes.publish(unshared);
-      pending.values().forEach(ours -> ours.isShared = true);
+      pending.forEach(ours -> ours.isShared = true);
     }
   }
 
@@ -374,7 +401,7 @@ final class OwnLane {
     long dueBytes = finalBytes + pendingBytes * context.committee().size() * SHARE_PART;
     Pending ours =
         new Pending(block, madeMicros, earlier == null ? new Wait(madeMicros, dueBytes) : earlier);
-    pending.put(lastSequence, ours);
+    pending.add(ours);
     blocks.add(block);
     if (mayGoWithCut(block)) {
       blocks.markUnshared(block);

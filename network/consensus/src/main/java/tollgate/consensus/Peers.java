@@ -39,6 +39,7 @@ final class Peers {
   private final int replyBytesPerSecond;
   private final long[] forgivenUntilMicros;
   private final BitSet older = new BitSet();
+  private long lastBlamedMicros = LONG_AGO;
   private boolean isMuted;
 
   Peers(Host host, int self, int size, Groups groups, Counters counters) {
@@ -162,9 +163,9 @@ final class Peers {
   /** Begins with one member, if it is of our group. */
   void sendToGroupFrom(int first, Message message) {
     int start = Math.max(0, Arrays.binarySearch(nearby, first));
-    send(
-        IntStream.range(start, start + nearby.length).map(i -> nearby[i % nearby.length]).toArray(),
-        message);
+    byte[] frame = message.toFrame();
+    send(Arrays.copyOfRange(nearby, start, nearby.length), frame);
+    send(Arrays.copyOf(nearby, start), frame);
   }
 
   /** One that we ignore counts as unlinked, so that nothing is left to it or awaited from it. */
@@ -211,7 +212,8 @@ final class Peers {
     if (peer != self && !isBlamed(peer)) {
       LOG.log(Level.WARNING, "ignoring validator {0}, which sent {1}", peer, offence);
       counters.count("peers_ignored");
-      blamedMicros[peer] = host.loop().nowMicros();
+      lastBlamedMicros = host.loop().nowMicros();
+      blamedMicros[peer] = lastBlamedMicros;
     }
   }
 
@@ -227,10 +229,13 @@ final class Peers {
   }
 
   List<Integer> blamed() {
-    return Arrays.stream(everyone).filter(this::isBlamed).boxed().toList();
+    return host.loop().nowMicros() - lastBlamedMicros >= IGNORE_MICROS
+        ? List.of()
+        : Arrays.stream(everyone).filter(this::isBlamed).boxed().toList();
   }
 
   boolean isBlamed(int peer) {
-    return host.loop().nowMicros() - blamedMicros[peer] < IGNORE_MICROS;
+    return blamedMicros[peer] != LONG_AGO
+        && host.loop().nowMicros() - blamedMicros[peer] < IGNORE_MICROS;
   }
 }

@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
 
 /**
@@ -62,10 +61,10 @@ final class Placement {
 
     /** It takes over two-fifths, so some are honest, truly better, and keep their terms. */
     boolean haveManyUnder(double boundMicros) {
-      long better =
-          IntStream.range(0, micros.length)
-              .filter(peer -> micros[peer] < boundMicros && isKnown(peer))
-              .count();
+      long better = 0;
+      for (int peer = 0; peer < micros.length && boundMicros > 0; peer++) {
+        better += micros[peer] < boundMicros && isKnown(peer) ? 1 : 0;
+      }
       return 5 * better > 2L * micros.length;
     }
   }
@@ -110,12 +109,16 @@ final class Placement {
 
   /** Liars can raise it no more than by voting late, and lower it only for the slowest third. */
   private OptionalLong quorumLagMicros() {
-    return IntStream.range(0, lags.micros.length)
-        .filter(member -> member == context.self() || lags.isKnown(member))
-        .mapToLong(member -> member == context.self() ? lagMicros() : lags.micros[member])
-        .sorted()
-        .skip(context.committee().quorum() - 1)
-        .findFirst();
+    long[] known = new long[lags.micros.length];
+    int count = 0;
+    for (int member = 0; member < known.length; member++) {
+      if (member == context.self() || lags.isKnown(member)) {
+        known[count++] = member == context.self() ? lagMicros() : lags.micros[member];
+      }
+    }
+    Arrays.sort(known, 0, count);
+    int quorum = context.committee().quorum();
+    return count < quorum ? OptionalLong.empty() : OptionalLong.of(known[quorum - 1]);
   }
 
   /** What our leading would add to a wait: our loop's queue, and half a cut of our slower pace. */
@@ -126,13 +129,25 @@ final class Placement {
 
   /** The round trip within which we reach nearly everyone, once we have timed every group. */
   OptionalLong reachMicros() {
-    return Arrays.stream(roundTripsMicros).anyMatch(micros -> micros == UNKNOWN)
-        ? OptionalLong.empty()
-        : IntStream.range(0, context.committee().size())
-            .mapToLong(member -> roundTripsMicros[context.groups().of(member)])
-            .sorted()
-            .skip(context.committee().size() * 9L / 10)
-            .findFirst();
+    long reachMicros = UNKNOWN;
+    for (long micros : roundTripsMicros) {
+      if (micros == UNKNOWN) {
+        return OptionalLong.empty();
+      }
+      if (micros < reachMicros && membersWithin(micros) > context.committee().size() * 9L / 10) {
+        reachMicros = micros;
+      }
+    }
+    return OptionalLong.of(reachMicros);
+  }
+
+  private int membersWithin(long micros) {
+    int members = 0;
+    for (int group = 0; group < roundTripsMicros.length; group++) {
+      members +=
+          roundTripsMicros[group] <= micros ? context.groups().members(group).cardinality() : 0;
+    }
+    return members;
   }
 
   boolean shouldOthersLead() {

@@ -1,15 +1,14 @@
 package tollgate.consensus;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Vote;
@@ -46,11 +45,6 @@ final class Relay {
   /** Well below what receivers forgive, so that no liar can have them ignore us. */
   private static final int UNCHECKED_SUMS_MAX = Peers.FALSE_SUMS_MAX / 2;
 
-  private record Slot(Ballot.Kind kind, long number) {}
-
-  private static final Comparator<Slot> BY_KIND_AND_NUMBER =
-      Comparator.comparing(Slot::kind).thenComparingLong(Slot::number);
-
   private final class Count {
     final Tally tally;
     final ShortSums shortSums;
@@ -84,7 +78,10 @@ final class Relay {
   private final Rosters rosters;
   private final Consumer<Certificate> onFormed;
   private final Runnable onShortSum;
-  private final NavigableMap<Slot, Map<Hash, Count>> counts = new TreeMap<>(BY_KIND_AND_NUMBER);
+
+  /** By kind, number and digest. */
+  private final List<NavigableMap<Long, Map<Hash, Count>>> counts = new ArrayList<>();
+
   private final int[][] ballotsByKindAndSender;
   private long liedMicros = Peers.LONG_AGO;
   private int uncheckedSums;
@@ -100,6 +97,9 @@ final class Relay {
     this.rosters = rosters;
     this.onFormed = onFormed;
     this.onShortSum = onShortSum;
+    for (Ballot.Kind _ : Ballot.Kind.values()) {
+      counts.add(new TreeMap<>());
+    }
     ballotsByKindAndSender = new int[Ballot.Kind.values().length][context.committee().size()];
   }
 
@@ -191,7 +191,7 @@ final class Relay {
 
   /** Votes can arrive before the cut that puts us on duty for them. */
   void onRoster(Ballot.Kind kind, long number) {
-    counts.getOrDefault(new Slot(kind, number), Map.of()).values().forEach(this::considerSharing);
+    countsOf(kind).getOrDefault(number, Map.of()).values().forEach(this::considerSharing);
   }
 
   /** Hands a new certificate to our group, if we are on duty, and forgets the ballots it closes. */
@@ -202,15 +202,23 @@ final class Relay {
       context.peers().sendToGroup(new Vote(certificate.votes()), place);
     }
     for (Ballot.Kind kind : Ballot.Kind.values()) {
-      var closed = counts.subMap(new Slot(kind, 0), new Slot(kind, certificates.firstOpen(kind)));
-      int[] ballots = ballotsByKindAndSender[kind.ordinal()];
-      for (Count count : countsIn(closed).toList()) {
-        count.senders.stream().forEach(sender -> ballots[sender]--);
-        if (count.mayBeMadeUp() && !count.tally.ballot().equals(certificate.ballot())) {
-          var _ = count.tally.nearbySum();
+      var open = countsOf(kind);
+      while (!open.isEmpty() && open.firstKey() < certificates.firstOpen(kind)) {
+        for (Count count : open.pollFirstEntry().getValue().values()) {
+          close(count, certificate.ballot());
         }
       }
-      closed.clear();
+    }
+  }
+
+  private void close(Count count, Ballot certified) {
+    int[] ballots = ballotsByKindAndSender[count.tally.ballot().kind().ordinal()];
+    BitSet senders = count.senders;
+    for (int sender = senders.nextSetBit(0); sender >= 0; sender = senders.nextSetBit(sender + 1)) {
+      ballots[sender]--;
+    }
+    if (count.mayBeMadeUp() && !count.tally.ballot().equals(certified)) {
+      var _ = count.tally.nearbySum();
     }
   }
 
@@ -241,8 +249,8 @@ final class Relay {
     }
     if (count == null) {
       count = new Count(ballot);
-      counts
-          .computeIfAbsent(new Slot(ballot.kind(), ballot.number()), _ -> new LinkedHashMap<>())
+      countsOf(ballot.kind())
+          .computeIfAbsent(ballot.number(), _ -> new LinkedHashMap<>())
           .put(ballot.digest(), count);
     }
     count.senders.set(sender);
@@ -251,13 +259,24 @@ final class Relay {
   }
 
   private @Nullable Count find(Ballot ballot) {
-    return counts
-        .getOrDefault(new Slot(ballot.kind(), ballot.number()), Map.of())
-        .get(ballot.digest());
+    Map<Hash, Count> rivals = countsOf(ballot.kind()).get(ballot.number());
+    return rivals == null ? null : rivals.get(ballot.digest());
   }
 
-  private static Stream<Count> countsIn(Map<Slot, Map<Hash, Count>> slots) {
-    return slots.values().stream().flatMap(rivals -> rivals.values().stream());
+  private NavigableMap<Long, Map<Hash, Count>> countsOf(Ballot.Kind kind) {
+    return counts.get(kind.ordinal());
+  }
+
+  private int countMayBeMadeUp() {
+    int found = 0;
+    for (var byNumber : counts) {
+      for (Map<Hash, Count> rivals : byNumber.values()) {
+        for (Count count : rivals.values()) {
+          found += count.mayBeMadeUp() ? 1 : 0;
+        }
+      }
+    }
+    return found;
   }
 
   private boolean isCareful() {
@@ -291,7 +310,7 @@ final class Relay {
       return;
     }
     int[] expected = roster.present(context.ownGroup());
-    if (count.sharedVoters < expected.length && Arrays.stream(expected).allMatch(voters::get)) {
+    if (count.sharedVoters < expected.length && holdsAll(voters, expected)) {
       share(count);
     } else if (3 * voters.cardinality() > 2 * expected.length) {
       shareWithin(count, LINGER_MICROS);
@@ -300,6 +319,15 @@ final class Relay {
     } else {
       shareWithin(count, context.pace().stretch(GIVE_UP_MICROS));
     }
+  }
+
+  private static boolean holdsAll(BitSet voters, int[] members) {
+    for (int member : members) {
+      if (!voters.get(member)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void shareWithin(Count count, long waitMicros) {
@@ -313,8 +341,7 @@ final class Relay {
     count.waitMicros = Long.MAX_VALUE;
     if (certificates.isOpen(count.tally.ballot())
         && count.tally.nearbyVoters().cardinality() > count.sharedVoters) {
-      count.isSharedUnchecked =
-          !isCareful() && countsIn(counts).filter(Count::mayBeMadeUp).count() < UNCHECKED_SUMS_MAX;
+      count.isSharedUnchecked = !isCareful() && countMayBeMadeUp() < UNCHECKED_SUMS_MAX;
       (count.isSharedUnchecked ? count.tally.nearbyDraft() : count.tally.nearbySum())
           .ifPresent(this::sendToOtherRelays);
       count.sharedVoters = count.tally.nearbyVoters().cardinality();

@@ -3,7 +3,6 @@ package tollgate.consensus;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import tollgate.crypto.Ballot;
 
 /**
@@ -37,8 +36,16 @@ final class Roster {
     candidates = new int[groups.count()][];
     for (int group = 0; group < groups.count(); group++) {
       BitSet present = groups.within(group, allPresent);
-      candidates[group] = (present.isEmpty() ? groups.members(group) : present).stream().toArray();
+      candidates[group] = toArray(present.isEmpty() ? groups.members(group) : present);
     }
+  }
+
+  private static int[] toArray(BitSet members) {
+    int[] array = new int[members.cardinality()];
+    for (int i = 0; i < array.length; i++) {
+      array[i] = members.nextSetBit(i == 0 ? 0 : array[i - 1] + 1);
+    }
+    return array;
   }
 
   long view() {
@@ -74,10 +81,16 @@ final class Roster {
 
   /** Those who have a duty in any group but one. */
   int[] elsewhere(int group, Duty duty) {
-    return IntStream.range(0, candidates.length)
-        .filter(other -> other != group)
-        .flatMap(other -> Arrays.stream(onDuty(other, duty)))
-        .toArray();
+    int[] members = new int[2 * candidates.length];
+    int count = 0;
+    for (int other = 0; other < candidates.length; other++) {
+      if (other != group) {
+        for (int member : onDuty(other, duty)) {
+          members[count++] = member;
+        }
+      }
+    }
+    return Arrays.copyOf(members, count);
   }
 
   /** A member's place among its group's two on duty, or -1. */

@@ -253,7 +253,9 @@ final class Run implements Recovery.Progress {
   }
 
   long heldHeight() {
-    return chain.undelivered().mapToLong(Cut::height).reduce(archive.newestHeight(), Math::max);
+    return chain.undelivered().stream()
+        .mapToLong(Cut::height)
+        .reduce(archive.newestHeight(), Math::max);
   }
 
   boolean mayVote() {

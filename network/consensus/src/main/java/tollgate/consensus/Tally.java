@@ -109,13 +109,24 @@ final class Tally {
   }
 
   private List<Part> nearbyParts() {
-    return nearbyVoters().stream().mapToObj(singles::get).toList();
+    List<Part> parts = new ArrayList<>();
+    BitSet nearby = context.groups().members(context.ownGroup());
+    for (Part single : singles.values()) {
+      if (nearby.get(single.sender)) {
+        parts.add(single);
+      }
+    }
+    return parts;
   }
 
   private List<Part> disjointParts() {
     List<Part> parts = largestSums();
     BitSet summed = votersOf(parts);
-    singles.values().stream().filter(single -> !summed.get(single.sender)).forEach(parts::add);
+    for (Part single : singles.values()) {
+      if (!summed.get(single.sender)) {
+        parts.add(single);
+      }
+    }
     return parts;
   }
 
@@ -158,7 +169,10 @@ final class Tally {
   }
 
   private Optional<Votes> sumOf(List<Part> parts) {
-    List<Bytes> signatures = parts.stream().map(part -> part.votes.signature()).toList();
+    List<Bytes> signatures = new ArrayList<>(parts.size());
+    for (Part part : parts) {
+      signatures.add(part.votes.signature());
+    }
     return context
         .committee()
         .scheme()

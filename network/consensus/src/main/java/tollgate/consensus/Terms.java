@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Nomination;
 import tollgate.crypto.Ballot;
@@ -72,7 +71,7 @@ public final class Terms {
   }
 
   @Nullable Nomination mandateFor(long term) {
-    return mandatesByTerm.get(term);
+    return mandatesByTerm.isEmpty() ? null : mandatesByTerm.get(term);
   }
 
   /** Takes a verified mandate. */
@@ -86,8 +85,13 @@ public final class Terms {
 
   /** Whether a member leads the term of a view, or one of those just ahead. */
   boolean leadsSoon(int member, long view) {
-    return LongStream.rangeClosed(0, NOTICE_TERMS)
-        .anyMatch(i -> leaderOfTerm(termOf(view) + i) == member);
+    long current = termOf(view);
+    for (long term = current; term <= current + NOTICE_TERMS; term++) {
+      if (leaderOfTerm(term) == member) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** How many terms it takes until a leader leads again. */

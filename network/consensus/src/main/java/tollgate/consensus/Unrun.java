@@ -36,6 +36,9 @@ import tollgate.codec.Hash;
 final class Unrun {
   private static final int UNCERTIFIED_CUTS_MAX = 256;
 
+  /** Counting is dear, and a leader's pool is twice a lane's, so a fit is believed for a moment. */
+  private static final long FIT_MICROS = 100_000;
+
   private final Context context;
   private final Application application;
   private final Order order;
@@ -43,6 +46,8 @@ final class Unrun {
 
   /** Recent cuts in which we have found no block that may end the epoch. That never changes. */
   private final NavigableMap<Long, Hash> clearedByView = new TreeMap<>();
+
+  private long fittedMicros = Peers.LONG_AGO;
 
   Unrun(Context context, Application application, Order order) {
     this.context = context;
@@ -83,8 +88,16 @@ final class Unrun {
 
   /** Whether an honest leader may have to leave our next block out. */
   boolean mayHoldBack(Block ours) {
+    if (application.hasEpochEnded()) {
+      return true;
+    }
+    if (context.microsSince(fittedMicros) < FIT_MICROS) {
+      return false;
+    }
     Allowance left = owing(List.of(), Allowance.LANES_POOL_BYTES, 0);
-    return application.hasEpochEnded() || !(left.surelyFits(ours.sizeBytes()) || left.take(ours));
+    boolean fits = left.surelyFits(ours.sizeBytes()) || left.take(ours);
+    fittedMicros = fits ? context.nowMicros() : fittedMicros;
+    return !fits;
   }
 
   private Allowance after(List<Cut> openPath, long poolBytes, long paidHeight) {
@@ -92,14 +105,22 @@ final class Unrun {
   }
 
   private boolean mayFollowLast(List<Cut> openPath) {
+    if (application.hasEpochEnded()) {
+      return true;
+    }
     long certified = order.certificates().certifiedHeight();
-    return application.hasEpochEnded()
-        || undelivered(openPath)
-            .filter(cut -> cut.height() >= certified)
-            .anyMatch(cut -> mayBeLast(cut, () -> order.blocks().getAll(cut.blocks())))
-        || waitingToRun()
-            .filter(it -> it.cut().height() >= certified)
-            .anyMatch(it -> mayBeLast(it.cut(), () -> Optional.of(it.blocks())));
+    for (Cut cut : undelivered(openPath)) {
+      if (cut.height() >= certified && mayBeLast(cut, () -> order.blocks().getAll(cut.blocks()))) {
+        return true;
+      }
+    }
+    long lowest = Math.max(certified, application.executedHeight() + 1);
+    for (FinalCut it : delivered) {
+      if (it.cut().height() >= lowest && mayBeLast(it.cut(), () -> Optional.of(it.blocks()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Counts the cuts that are not certified, and above {@code paidHeight}. */
@@ -111,12 +132,16 @@ final class Unrun {
             context.committee().size(),
             application.queuedBytes(),
             application::costOf);
-    undelivered(openPath)
-        .filter(cut -> cut.height() > certified)
-        .forEach(cut -> left.count(cut, () -> heldOf(cut)));
-    delivered.stream()
-        .filter(it -> it.cut().height() > Math.max(certified, paidHeight))
-        .forEach(it -> left.count(it.cut(), it::blocks));
+    for (Cut cut : undelivered(openPath)) {
+      if (cut.height() > certified) {
+        left.count(cut, () -> heldOf(cut));
+      }
+    }
+    for (FinalCut it : delivered) {
+      if (it.cut().height() > Math.max(certified, paidHeight)) {
+        left.count(it.cut(), it::blocks);
+      }
+    }
     return left;
   }
 
@@ -125,14 +150,11 @@ final class Unrun {
     return cut.blocks().stream().map(order.blocks()::get).filter(Objects::nonNull).toList();
   }
 
-  private Stream<Cut> undelivered(List<Cut> openPath) {
-    long certified = order.certificates().certifiedHeight();
-    return Stream.concat(order.chain().decidedFrom(certified).stream(), openPath.stream());
-  }
-
-  private Stream<FinalCut> waitingToRun() {
-    long executed = application.executedHeight();
-    return delivered.stream().filter(it -> it.cut().height() > executed);
+  private List<Cut> undelivered(List<Cut> openPath) {
+    List<Cut> decided = order.chain().decidedFrom(order.certificates().certifiedHeight());
+    return decided.isEmpty()
+        ? openPath
+        : Stream.concat(decided.stream(), openPath.stream()).toList();
   }
 
   private boolean mayBeLast(Cut cut, Supplier<Optional<List<Block>>> blocks) {

@@ -139,7 +139,12 @@ final class VoteLog {
   }
 
   void append(Entry entry) {
-    mark(entry, log.append(encode(entry)));
+    byte[] head = encode(entry);
+    mark(
+        entry,
+        entry instanceof Entry.Held held
+            ? Block.appendTo(log, head, held.blocks)
+            : log.append(head));
   }
 
   void close() {
@@ -240,6 +245,7 @@ final class VoteLog {
     disk.syncNames();
   }
 
+  /** All of it but its blocks. */
   private static byte[] encode(Entry entry) {
     return Encoder.bytesOf(out -> encode(entry, out.u8(VERSION)));
   }
@@ -249,7 +255,7 @@ final class VoteLog {
       case Entry.Formatted _ -> out.u8(0);
       case Entry.Cast cast -> cast.ballot.encode(out.u8(1));
       case Entry.Certified certified -> certified.votes.encode(out.u8(2));
-      case Entry.Held held -> held.cut.encode(out.u8(3)).list(held.blocks, Block::encode);
+      case Entry.Held held -> held.cut.encode(out.u8(3));
       case Entry.Forked _ -> out.u8(4);
     };
   }

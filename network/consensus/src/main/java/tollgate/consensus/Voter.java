@@ -143,8 +143,11 @@ final class Voter {
     return order
         .blocks()
         .getAll(cut.blocks())
-        .filter(blocks -> blocks.stream().noneMatch(order.blocks()::isShunned))
-        .filter(blocks -> hasRisingSequences(cut) && unrun.allows(cut, blocks, parent));
+        .filter(
+            blocks ->
+                !order.blocks().shunsAny(blocks)
+                    && hasRisingSequences(cut)
+                    && unrun.allows(cut, blocks, parent));
   }
 
   private boolean hasRisingSequences(Cut cut) {
