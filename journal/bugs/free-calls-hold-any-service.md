@@ -1,14 +1,21 @@
 # Calls that are refused for free can hold any service, at one call a cut
 
 - Ids: `free-calls-hold-any-service`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on rules 9 before their release
-- Test: [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) is expected to fail. [`WaitingTest.queuedCallsOfOneVastImportShareACut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) covers the part that is fixed
+- Test: [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java)
 
 **Seen.** A stranger published 14 services of 60 KB, and sent 600 overdrawn calls that imported them all and a victim's tender. They ended in 600 cuts, and cost nothing. A bid waited 60 s, and the tender's timer 57 s. The bid keeps its time, so the harm is the wait. By reading, plain calls can hold all plain contracts in the same way.
 
 **Cause.** A cut takes up queued calls until their programs and imports outweigh it, and all that is later in their lines waits. Nothing is paid for loading the imports of a call that is then refused.
 
-**Fixed in part.** Calls that need no further program now have half of the queue's turn, whatever the programs before them weigh. A stranger who alternates two sets of large imports still gets one call a cut.
+**Fix.**
 
-**To try.** Rule on a queued call's funds before its imports are weighed. That is not enough alone: by reading, a wrong type for an import is refused for free too, and only after the load, and a call that runs pays little. So charge a queued call for the bytes that it imports, when it takes its place. A limit on declared work at the doors would not see these calls.
+- An overdrawn call is refused in the cut that brings it, and is never queued. One that its purses cover only without their other queued calls gets no place.
+- That is not enough: a call with a wrong type is free too, and one that runs pays a few tokens. So a call that imports over 128 KiB which the call before it does not is *vast*, and gets a place only while its lines hold under eight cuts of work. Otherwise it waits outside them.
+- Calls that need no further program have half of the queue's turn, and so have those behind a vast first one. One that does not fit no longer ends the turn.
+- The work that doors see in a line counts such imports past 16 KiB.
+
+**Rejected.** A fee for the imports of a queued call would pass ceilings that were signed with no queue in mind, so a stranger's flood would get honest calls refused. A limit for each payer costs a stranger one token a payer. Counting the last cuts' programs as loaded only makes it publish more.
+
+**Cost.** A vast call can lose its time to a stranger's flood. Its author can see that beforehand, and a run of calls with the same imports is vast only once. Funded calls that take turns at just under 128 KiB still drain at only six a cut, and only the doors bound those.

@@ -18,4 +18,4 @@ Submissions share one search, and each receipt is read once. It costs such a pay
 | Refuse it if the record is newer than the window's start | A record has no time, a new bot could not pay, and two other owners of three would still pay twice |
 | Only the ledger remembers bare ids | It forgets when the window closes. The second would then be called `expired`, which says that it is safe to pay again |
 
-What a client cannot see [is still open](twins-both-run.md).
+What a client cannot see [the ledger refuses](twins-both-run.md), from rules 9.

@@ -146,8 +146,10 @@ public final class Machine {
      */
     public Outcome close(List<KeptId> runless, Predicate<Hash> isOpen) {
       for (KeptId kept : runless) {
-        cut.books().turnTo(kept.id());
-        cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
+        if (kept.tokens() > 0) {
+          cut.books().turnTo(kept.id());
+          cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
+        }
         cut.placeholders().keep(kept);
       }
       scheduler.finish(started);

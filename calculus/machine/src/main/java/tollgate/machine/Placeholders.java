@@ -65,7 +65,7 @@ final class Placeholders {
   void keep(KeptId kept) {
     Subject subject = Subject.id(kept.id(), kept.untilMs());
     Stack deposit = Stack.of(kept.id(), kept.payer(), kept.tokens());
-    deposits.add(new Placeholder(state.takeSerial(), subject, KeptId.UNITS), deposit);
+    deposits.add(new Placeholder(state.takeSerial(), subject, kept.tokens() > 0 ? KeptId.UNITS : 0), deposit);
   }
 
   /** Keeps the deposit for each purse that this cut's services have opened. */
@@ -150,6 +150,10 @@ final class Placeholders {
   }
 
   private void refundOrKeep(Placeholder id, long timeMs, Predicate<Hash> isOpen) {
+    if (id.units() == 0) {
+      deposits.remove(id);
+      return;
+    }
     Stack deposit = deposits.take(id);
     if (deposit.runCount() > 0 && isOpen.test(deposit.run(0).source())) {
       Subject later = Subject.id(deposit.run(0).source(), timeMs + OPEN_ID_MS);

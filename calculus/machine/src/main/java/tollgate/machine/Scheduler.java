@@ -61,6 +61,9 @@ final class Scheduler {
   /** The time of the oldest call that this cut leaves unstarted, or else its own. */
   private long awaitedMs;
 
+  /** That of the first that it has launched before its time had come, or never. */
+  private long launchedEarlyMs = Long.MAX_VALUE;
+
   private boolean hasFired;
 
   /**
@@ -272,6 +275,7 @@ final class Scheduler {
         awaitedMs = Math.min(awaitedMs, Launcher.timeOf(accepted.get(i), cut));
       } else if (trial == null || !isolation.adopt(trial)) {
         Run run = Launcher.launch(accepted.get(i), cut);
+        launchedEarlyMs = isEarly ? Math.min(launchedEarlyMs, run.timeMs()) : launchedEarlyMs;
         long start = slice.ticks();
         worker.serve(run, !isEarly && committedTicks() < ticksMax ? slices[i] - served : 0, false);
         served += slice.ticks() - start;
@@ -281,10 +285,27 @@ final class Scheduler {
     }
   }
 
-  /** Whether the clock cannot be brought to a deployment's time. */
+  /** Whether the clock cannot be brought to a deployment's time, or others are before it there. */
   private boolean isEarly(Accepted deployment) {
-    return isInLine(deployment)
-        && !(passedOver.isEmpty() && passTime(Launcher.timeOf(deployment, cut)));
+    if (!isInLine(deployment)) {
+      return false;
+    }
+    long timeMs = Launcher.timeOf(deployment, cut);
+    if (!passedOver.isEmpty() || !passTime(timeMs)) {
+      return true;
+    }
+    if (mayPassAnUnserved(timeMs)) {
+      servePrompt(0, agenda::firstInLine);
+    }
+    return mayPassAnUnserved(timeMs);
+  }
+
+  /** Whether a run of the same time may have been launched, and have had no first slice. */
+  private boolean mayPassAnUnserved(long timeMs) {
+    Run first = agenda.firstInLine();
+    return first != null
+        && Run.timeOf(first.rank()) <= timeMs
+        && (first.serial() < cut.firstSerial() || launchedEarlyMs <= timeMs);
   }
 
   private void servePrompt(long ticksKept) {

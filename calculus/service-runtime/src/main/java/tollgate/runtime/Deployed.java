@@ -103,13 +103,14 @@ public final class Deployed {
   }
 
   /** Whether a timer or an upgrade comes before its end, and so may yet move that. */
-  public boolean hasTurnBeforeItsEnd() {
+  private boolean hasTurnBeforeItsEnd() {
     OrderedMap.Entry timer = Layout.firstTimer(state());
     return !isWindingUp()
         && (dueMs() < endMs() || (timer != null && new Decoder(timer.value()).nat() == endMs()));
   }
 
-  boolean isWindingUp() {
+  /** Whether its end has run. */
+  public boolean isWindingUp() {
     return state.get(Layout.WINDING_UP_KEY) != null;
   }
 

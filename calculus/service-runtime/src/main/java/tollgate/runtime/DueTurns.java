@@ -129,10 +129,13 @@ final class DueTurns {
       return null;
     }
     long dueMs = service.placeMs();
-    long passedMs = service.hasLeftItsLine(cut.timeMs) ? cut.timeMs : crowdedMs;
+    List<Hash> lines = cut.services.linesOf(service.id());
+    // Whatever touches a service looks at its own turns, so only a turn that reaches out is passed.
+    long unseenMs = lines.size() > 1 ? crowdedMs : 0;
+    long passedMs = service.hasLeftItsLine(cut.timeMs) ? cut.timeMs : unseenMs;
     // What waits for the service itself has held all that it touches.
     long placeMs = Math.max(dueMs, Math.min(passedMs, world.awaitedSinceMs(service.id())));
-    return new Due(placeMs, dueMs, service.id(), cut.services.linesOf(service.id()));
+    return new Due(placeMs, dueMs, service.id(), lines);
   }
 
   private void add(Due due) {

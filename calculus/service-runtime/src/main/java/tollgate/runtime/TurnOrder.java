@@ -16,9 +16,10 @@ import tollgate.runtime.DueTurns.Due;
  * whatever is later runs it first.
  *
  * <p>Anyone can set timers without end, so a call spends a bounded effort on the turns before it.
- * If that was not enough and it has waited for long, the slowest of its own services leaves its
- * line. It passes the turns of other services once a cut's share for them is spent. A turn that was
- * passed loses its time, so that it shows no service a time which that one has left behind.
+ * If that was not enough and it has waited for them for long, the slowest of its own services
+ * leaves its line. It passes the turns of other services once a cut's share for them is spent. A
+ * turn that was passed loses its time, so that it shows no service a time which that one has left
+ * behind.
  */
 final class TurnOrder {
   /** The least that anything waits for slow turns of its own services. */
@@ -111,7 +112,6 @@ final class TurnOrder {
   }
 
   private boolean runBefore(Due later, long sinceMs, Consumer<Result> results) {
-    boolean isPatient = cut.timeMs - sinceMs < PATIENCE_MS;
     Map<Hash, Long> ticksByService = new LinkedHashMap<>();
     long ownTicks = 0;
     for (Due next = firstToRunBefore(later); next != null; next = firstToRunBefore(later)) {
@@ -120,15 +120,19 @@ final class TurnOrder {
         due.pass(next.service());
         continue;
       }
-      if (ownTicks >= effortTicks && !isPatient) {
-        putSlowestAside(ticksByService);
+      if (ownTicks >= effortTicks) {
+        Hash slowest =
+            Collections.max(ticksByService.entrySet(), Map.Entry.comparingByValue()).getKey();
+        if (!isPatientWith(slowest, sinceMs)) {
+          putAside(slowest);
+        }
       }
       if (ownTicks >= effortTicks || isAwaited(next) || cut.hasFullReceipt()) {
         return false;
       }
       long start = cut.ticks();
       if (!run(next, results)) {
-        if (isOwn && isPatient) {
+        if (isOwn && isPatientWith(next.service(), sinceMs)) {
           return false;
         }
         due.pass(next.service());
@@ -144,10 +148,14 @@ final class TurnOrder {
     return true;
   }
 
+  /** Time that one spent behind other calls does not count, or strangers could use it up. */
+  private boolean isPatientWith(Hash slow, long sinceMs) {
+    long stalledMs = new Stalls(cut.services.records).note(slow, cut.height, cut.timeMs);
+    return cut.timeMs - Math.max(sinceMs, stalledMs) < PATIENCE_MS;
+  }
+
   /** It gets a {@link HeldClock}, and so holds nothing back until it has caught up. */
-  private void putSlowestAside(Map<Hash, Long> ticksByService) {
-    Hash slowest =
-        Collections.max(ticksByService.entrySet(), Map.Entry.comparingByValue()).getKey();
+  private void putAside(Hash slowest) {
     Due next = due.renew(slowest);
     if (next != null) {
       new HeldClock(serviceOf(next).state(), cut.timeMs).stopAt(timeOf(next));

@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -50,6 +51,18 @@ public sealed interface Refusal {
 
   /** It would draw on a balance that the asset's issuer has frozen. */
   record Frozen(Hash asset, Hash purse) implements Refusal {}
+
+  /**
+   * The refusal of a deployment whose {@linkplain Intent#bareId twin} has run or is queued.
+   *
+   * @param judged that twin's id, if all that is known of it is that it has a receipt
+   */
+  static Refusal ofTwin(@Nullable Hash judged) {
+    return new NoRoom(
+        "a second run of this deployment. Signed by other keys, "
+            + (judged == null ? "it has run or is queued" : "it has a receipt as " + judged)
+            + ": do not pay again");
+  }
 
   /** A name that stays the same across releases. */
   default String code() {

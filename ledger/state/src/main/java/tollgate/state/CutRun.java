@@ -33,6 +33,8 @@ final class CutRun {
   private final DirectCalls direct;
   private final Reservations room;
   private final Receipts writer;
+  private final Signers signers;
+  private final BareIds bareIds;
   private final Verdicts verdicts;
 
   CutRun(Books books, long previousTimeMs, CheckedCut cut, Workers workers) {
@@ -45,7 +47,9 @@ final class CutRun {
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
     this.room = new Reservations(books, pricing, direct, Candidate::id, cut.height(), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs(), direct, books.rules().edition());
-    this.verdicts = new Verdicts(books, cut, pricing, writer, entries);
+    this.signers = new Signers(books, cut.timeMs());
+    this.bareIds = new BareIds(books, signers, cut.timeMs());
+    this.verdicts = new Verdicts(books, cut, pricing, writer, bareIds, entries);
   }
 
   RunCut run() {
@@ -57,12 +61,11 @@ final class CutRun {
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     boolean keepsOrder = books.has(Clock.KEEPS_ORDER);
     if (keepsOrder) {
-      RunInOrder.adoptQueue(books);
+      Queueing.adopt(books, pricing, bareIds);
     }
     QueueTurn turn = new QueueTurn(books, cut, pricing);
     delayed.addAll(turn.candidates());
-    Signers signers = new Signers(books, cut.timeMs());
-    delayed.removeIf(waiting -> dismissIfRevoked(waiting, signers));
+    delayed.removeIf(this::dismissIfRevoked);
     Entries entries = new Entries(books, cut, pricing, signers, turn.weight());
     List<Candidate> fair =
         Intake.lightPayersFirst(
@@ -75,7 +78,7 @@ final class CutRun {
     Allowances allowances = new Allowances(signers, order, cut.timeMs());
     Lineup lineup = keepsOrder ? new Lineup(books, turn.candidates(), cut.timeMs()) : null;
     CutStanding standing =
-        new CutStanding(books, pricing, draws, allowances, room, lineup, cut.timeMs());
+        new CutStanding(books, pricing, draws, allowances, room, bareIds, lineup, cut.timeMs());
     List<Ruling> rulings =
         allowances.explained(draws.explained(Merge.judge(order, cut.timeMs(), standing)));
     Merged merged =
@@ -93,7 +96,12 @@ final class CutRun {
     Outcome outcome =
         lineup == null
             ? new RunWithOvertaking(merged, verdicts).run(workers)
-            : new RunInOrder(merged, lineup, verdicts).run(workers);
+            : new RunInOrder(
+                    merged,
+                    lineup,
+                    verdicts,
+                    new Queueing(merged, lineup, verdicts, signers, bareIds))
+                .run(workers);
     direct.wakeEstates(outcome.progress(), workers);
 
     List<Receipt> receipts = receipts(direct.progressWith(outcome.progress()));
@@ -116,12 +124,13 @@ final class CutRun {
   }
 
   /** One that waits loses its place with its keys. It gets a receipt only if it has had a first. */
-  private boolean dismissIfRevoked(Candidate waiting, Signers signers) {
+  private boolean dismissIfRevoked(Candidate waiting) {
     FinalQueue.Place place = books.queue().placeOf(waiting.id());
     long timeMs = place != null && place.isKept() ? place.arrival().timeMs() : cut.timeMs();
     Optional<String> lack =
         signers.lackIn(waiting.call().intent(), waiting.call().parties(), timeMs);
     if (lack.isPresent() && waiting.waited().isQueued()) {
+      bareIds.meet(waiting.call());
       verdicts.noteRefusal(waiting, Signers.refusalFor(lack.get()));
     } else if (lack.isPresent()) {
       books.delayed().remove(waiting.id());

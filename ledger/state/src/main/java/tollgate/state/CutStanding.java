@@ -53,6 +53,8 @@ final class CutStanding implements LedgerView<Candidate> {
   private final ReservedRoom reserved;
   private final Map<Hash, Reason> reasons = new HashMap<>();
   private final Reservations room;
+  private final BareIds bareIds;
+  private final Earmarks earmarks;
 
   /** Absent before rules 9, and in a dry run. */
   private final @Nullable Lineup lineup;
@@ -69,8 +71,11 @@ final class CutStanding implements LedgerView<Candidate> {
       AssetDraws draws,
       Allowances allowances,
       Reservations room,
+      BareIds bareIds,
       @Nullable Lineup lineup,
       long timeMs) {
+    this.bareIds = bareIds;
+    this.earmarks = new Earmarks(books.queue(), this::balanceOf);
     this.lineup = lineup;
     this.allowances = allowances;
     this.room = room;
@@ -106,6 +111,13 @@ final class CutStanding implements LedgerView<Candidate> {
     return allowances.correct(purses, draws.balances(purses, pricing.balances()));
   }
 
+  /** Of a purse, an account or an allowance that some candidate draws on, before the cut. */
+  long balanceOf(Hash purse) {
+    return draws.has(purse) || allowances.has(purse)
+        ? balances(List.of(purse))[0]
+        : pricing.balances().balance(purse);
+  }
+
   @Override
   public long reservedByRunning(Hash purse) {
     return draws.has(purse) || allowances.has(purse) ? 0 : books.machine().heldByRunning(purse);
@@ -113,6 +125,14 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
+    bareIds.meet(candidate.call());
+    Refusal twin = bareIds.refusalOf(candidate);
+    if (twin != null) {
+      return refuse(twin);
+    }
+    if (bareIds.followsATwin(candidate.call())) {
+      return delayFor(Reason.SENDER, candidate);
+    }
     if (lineup != null && lineup.awaitsKeys(candidate)) {
       return delayFor(Reason.TURN, candidate);
     }
@@ -127,6 +147,9 @@ final class CutStanding implements LedgerView<Candidate> {
     Refusal frozen = draws.refusalOf(candidate);
     if (frozen != null) {
       return refuse(frozen);
+    }
+    if (lineup != null && earmarks.standInTheWayOf(candidate)) {
+      return delayFor(Reason.EARMARKS, candidate);
     }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
       return delayFor(Reason.LOOK_UP, candidate);
@@ -190,6 +213,10 @@ final class CutStanding implements LedgerView<Candidate> {
     if (lineup == null || !reason.keepsPlace()) {
       return DELAY;
     }
+    // The merge then rules on its funds, as it would with no queue.
+    if (!lineup.isPlaced(candidate) && earmarks.isOverdrawn(candidate)) {
+      return delayFor(Reason.SENDER, candidate);
+    }
     lineup.onStopped(candidate);
     return Ruling.Plain.CROWDED_OUT;
   }
@@ -226,7 +253,8 @@ final class CutStanding implements LedgerView<Candidate> {
       return false;
     }
     pastAnEnd.add(importer.id());
-    return heldMs >= service.endMs() && !service.hasTurnBeforeItsEnd();
+    // Until the end has run, the timer of any service that imports it may yet move that.
+    return heldMs >= service.endMs() && service.isWindingUp();
   }
 
   /** Whether it keeps its place behind a publisher that an earlier cut queued. */
@@ -257,6 +285,7 @@ final class CutStanding implements LedgerView<Candidate> {
     reserved.onAccepted(candidate);
     room.onAccepted(candidate);
     if (lineup != null) {
+      earmarks.onAccepted(candidate);
       lineup.onAccepted(candidate, room.isWayOut(candidate));
     }
   }

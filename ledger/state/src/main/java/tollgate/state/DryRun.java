@@ -51,7 +51,16 @@ final class DryRun {
             books, pricing, direct, it -> unusedId(it.call()), writer.height(), timeMs);
     Allowances allowances = new Allowances(signers, List.of(impatient), timeMs);
     CutStanding standing =
-        new CutStanding(books, pricing, draws, allowances, room, null, timeMs).ignoringQueue();
+        new CutStanding(
+                books,
+                pricing,
+                draws,
+                allowances,
+                room,
+                new BareIds(books, signers, timeMs),
+                null,
+                timeMs)
+            .ignoringQueue();
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }

@@ -18,6 +18,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Clock;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Parties;
@@ -97,6 +98,7 @@ final class FinalQueue {
   private final Lines lines = new Lines();
   private final Map<Hash, Tally> ofPayer = new HashMap<>();
   private final Map<Integer, Tally> ofLane = new HashMap<>();
+  private final Map<Hash, Long> earmarked = new HashMap<>();
 
   /** How many have no ticket, and how many change an account's keys. */
   private int ofRules8;
@@ -129,6 +131,11 @@ final class FinalQueue {
 
   @Nullable Place placeOf(Hash id) {
     return byId.isEmpty() ? null : byId.get(id);
+  }
+
+  /** What queued deployments need of a purse: see {@link Earmarks}. */
+  long earmarked(Hash purse) {
+    return earmarked.getOrDefault(purse, 0L);
   }
 
   boolean hasChangesOfKeys() {
@@ -312,6 +319,9 @@ final class FinalQueue {
     Ticket ticket = place.ticket();
     ofRules8 += ticket == null ? sign : 0;
     changes += ticket != null && ticket.kind() == Ticket.Kind.KEYS ? sign : 0;
+    for (Amount part : ticket == null ? List.<Amount>of() : ticket.earmarks()) {
+      earmarked.merge(part.purse(), sign * part.tokens(), (a, b) -> a + b == 0 ? null : a + b);
+    }
   }
 
   static <K> void takeOut(Map<K, NavigableSet<Place>> all, K key, Place place) {

@@ -26,6 +26,9 @@ final class QueueOrder {
   /** Places that may be taken in turn, and the work that stands before the next. */
   private record Source(long ticks, int serial, Iterator<Place> places) {}
 
+  /** One with large imports must not end the turn of those that need little. */
+  private static final int MISFITS_MAX = 8;
+
   private final Lines lines;
   private final Predicate<Place> mayRun;
   private final Queue<Source> sources =
@@ -53,23 +56,26 @@ final class QueueOrder {
     groups.forEach(it -> offer(0, it.iterator()));
   }
 
-  /** It counts as taken from now on, so the caller either takes it or stops. */
-  @Nullable Place next() {
-    for (Source source = sources.poll(); source != null; source = sources.poll()) {
+  /** Offers places until a few have not fitted. The places behind each of those stay too. */
+  void offerTo(Predicate<Place> taker) {
+    for (int misfits = 0; misfits < MISFITS_MAX && !sources.isEmpty(); ) {
+      Source source = sources.remove();
       Place place = source.places().next();
       long ticks = source.ticks() + Objects.requireNonNull(place.ticket()).ticks();
       if (taken.contains(place)) {
         offer(source.ticks(), source.places());
-      } else if (mayRun.test(place)) {
+      } else if (!mayRun.test(place)) {
+        if (skipsLeft-- > 0) {
+          offer(source.ticks(), source.places());
+        }
+      } else if (taker.test(place)) {
         taken.add(place);
         offer(ticks, source.places());
         place.holds().forEach(line -> release(lines.of(line).higher(place), ticks));
-        return place;
-      } else if (skipsLeft-- > 0) {
-        offer(source.ticks(), source.places());
+      } else {
+        misfits++;
       }
     }
-    return null;
   }
 
   private void release(@Nullable Place next, long ticks) {

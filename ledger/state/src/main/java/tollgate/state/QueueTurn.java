@@ -21,8 +21,8 @@ import tollgate.protocol.Intent;
 
 /**
  * The part of the {@link FinalQueue} that one cut judges, in the {@link QueueOrder}. The very first
- * is taken whatever it weighs. From rules 9, calls that need no further program may have half of
- * the turn, whatever the programs before them weigh.
+ * is taken whatever it weighs. From rules 9, the others may have half of the turn beside it, and
+ * calls that need no further program have that whatever the programs before them weigh.
  */
 final class QueueTurn {
   /** A cut runs few heavy calls, so it would read more of their arguments only to put them back. */
@@ -39,6 +39,7 @@ final class QueueTurn {
   private final int sureWeight;
   private int vacancies;
   private long weight;
+  private long firstWeight;
 
   /** The part of the weight that is not programs. */
   private long callsWeight;
@@ -58,17 +59,13 @@ final class QueueTurn {
     if (!books.has(Clock.KEEPS_ORDER)) {
       takeByLanes(cut.height());
     } else if (queue.size() > 0) {
-      QueueOrder order = new QueueOrder(queue.lines(), cut.height(), this::mayRun, 2 * whole);
-      FinalQueue.Place next = order.next();
-      while (next != null && take(next)) {
-        next = order.next();
-      }
+      new QueueOrder(queue.lines(), cut.height(), this::mayRun, 2 * whole).offerTo(this::take);
     }
   }
 
   private boolean mayRun(FinalQueue.Place place) {
     return switch (Objects.requireNonNull(place.ticket()).kind()) {
-      case KEYS, LIGHT -> true;
+      case KEYS, LIGHT, VAST -> true;
       case HEAVY -> heavyBytes < HEAVY_BYTES_MAX;
       case PLAIN ->
           vacancies > 0
@@ -106,14 +103,16 @@ final class QueueTurn {
     VerifiedProgram program = loaded.computeIfAbsent(place.program(), queue::program);
     List<Wanted> imports = Wanted.allOf(intent.imports());
     int own = Intake.weigh(intent, program);
-    long more = own + weighIfNew(ProgramSize.of(program));
-    for (Wanted wanted : imports) {
-      more += pricing.imports().programBehind(wanted.key()).map(this::weighIfNew).orElse(0L);
-    }
-    boolean isSure = more == own && callsWeight + own <= sureWeight;
+    Set<ProgramSize> programs = new HashSet<>(Set.of(ProgramSize.of(program)));
+    imports.forEach(it -> pricing.imports().programBehind(it.key()).ifPresent(programs::add));
+    programs.removeIf(weighed::contains);
+    long more = own + programs.stream().mapToLong(Intake::weigh).sum();
+    boolean isSure = (more == own ? callsWeight : weight - firstWeight) + more <= sureWeight;
     if (!candidates.isEmpty() && !isSure && weight + more > weightMax) {
       return false;
     }
+    firstWeight = candidates.isEmpty() ? more : firstWeight;
+    weighed.addAll(programs);
     weight += more;
     callsWeight += own;
     Call call = Call.of(intent, program).orThrow();
@@ -123,9 +122,5 @@ final class QueueTurn {
     heavyBytes += call.work() > lightTicks ? call.argumentBytes() : 0;
     vacancies -= call.isDirect() ? 0 : 1;
     return true;
-  }
-
-  private long weighIfNew(ProgramSize program) {
-    return weighed.add(program) ? Intake.weigh(program) : 0;
   }
 }

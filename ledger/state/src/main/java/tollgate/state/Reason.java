@@ -20,7 +20,10 @@ enum Reason {
   /** What it imports was final no earlier than itself, or long ago, and has yet to run. */
   PUBLISHER(Keeps.ID),
 
-  /** Its purses are short for now, or what it imports is not final. */
+  /** Queued deployments have earmarked the money that it needs. */
+  EARMARKS(Keeps.ID),
+
+  /** Its purses are short for now, what it imports is not final, or a twin is being judged. */
   SENDER(Keeps.NOTHING);
 
   private enum Keeps {

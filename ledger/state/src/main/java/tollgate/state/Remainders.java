@@ -8,14 +8,16 @@ import tollgate.codec.Hash;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 
-/** What purses have left beside the demands that a merge accepted. Few cuts ask. */
+/** What purses have left beside the demands that a merge accepted, and {@link Earmarks}. */
 final class Remainders {
   private final List<Candidate> order;
   private final List<Ruling> rulings;
   private final Balances balances;
+  private final FinalQueue queue;
   private @Nullable Map<Hash, Long> taken;
 
-  Remainders(List<Candidate> order, List<Ruling> rulings, Balances balances) {
+  Remainders(List<Candidate> order, List<Ruling> rulings, Balances balances, FinalQueue queue) {
+    this.queue = queue;
     this.order = order;
     this.rulings = rulings;
     this.balances = balances;
@@ -23,14 +25,23 @@ final class Remainders {
 
   /** Sets so much more of a purse aside, if it has that left. */
   boolean take(Hash purse, long tokens) {
+    if (leftOf(purse, balances.balance(purse)) < tokens) {
+      return false;
+    }
+    taken().merge(purse, tokens, Long::sum);
+    return true;
+  }
+
+  /** Of a purse, an account or an allowance that had a balance before the cut. */
+  long leftOf(Hash purse, long balance) {
+    return balance - taken().getOrDefault(purse, 0L) - queue.earmarked(purse);
+  }
+
+  private Map<Hash, Long> taken() {
     if (taken == null) {
       taken = acceptedDemands();
     }
-    if (balances.balance(purse) - taken.getOrDefault(purse, 0L) < tokens) {
-      return false;
-    }
-    taken.merge(purse, tokens, Long::sum);
-    return true;
+    return taken;
   }
 
   private Map<Hash, Long> acceptedDemands() {

@@ -12,13 +12,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.WayOut;
 import tollgate.merge.Ruling;
-import tollgate.protocol.Call;
 import tollgate.protocol.Refusal;
 import tollgate.runtime.Services;
 
@@ -33,15 +31,15 @@ final class RunInOrder {
   private final DirectCalls direct;
   private final Lineup lineup;
   private final Verdicts verdicts;
+  private final Queueing queueing;
   private final List<Candidate> order;
   private final List<Ruling> rulings;
 
   /** By position, those that the merge accepted or refused and the cut has no time for. */
   private final BitSet left = new BitSet();
 
-  private int arrivals;
-
-  RunInOrder(Merged merged, Lineup lineup, Verdicts verdicts) {
+  RunInOrder(Merged merged, Lineup lineup, Verdicts verdicts, Queueing queueing) {
+    this.queueing = queueing;
     this.merged = merged;
     this.books = merged.books();
     this.direct = merged.direct();
@@ -49,18 +47,6 @@ final class RunInOrder {
     this.verdicts = verdicts;
     this.order = merged.order();
     this.rulings = new ArrayList<>(merged.rulings());
-  }
-
-  /** Puts what rules 8 left in the queue into its lines, with the times that it came at. */
-  static void adoptQueue(Books books) {
-    FinalQueue queue = books.queue();
-    Touches touches = new Touches(books);
-    Map<Hash, VerifiedProgram> programs = new HashMap<>();
-    for (FinalQueue.Place place : queue.withoutTickets()) {
-      VerifiedProgram program = programs.computeIfAbsent(place.program(), queue::program);
-      Call call = Call.of(queue.intentAt(place), program).orThrow();
-      queue.change(call, touches.linesOf(call), ticketOf(call, true, books));
-    }
   }
 
   Outcome run(Workers workers) {
@@ -228,13 +214,13 @@ final class RunInOrder {
   }
 
   private void enact() {
-    Remainders remainders = new Remainders(order, rulings, merged.pricing().balances());
-    Touches touches = new Touches(books);
+    Remainders remainders =
+        new Remainders(order, rulings, merged.pricing().balances(), books.queue());
     for (int position = 0; position < order.size(); position++) {
       Candidate candidate = order.get(position);
       Ruling ruling = rulings.get(position);
       if (ruling == Ruling.Plain.CROWDED_OUT) {
-        keepWaiting(candidate, keepsPlace(position), touches, remainders);
+        queueing.keepWaiting(candidate, keepsPlace(position), remainders);
         continue;
       }
       verdicts.enact(ruling, candidate, position, remainders);
@@ -242,50 +228,6 @@ final class RunInOrder {
         verdicts.bindDelayed(candidate, remainders);
       }
     }
-    for (Entries.Surplus entry : merged.surplus()) {
-      if (!verdicts.dropIfCopy(entry)
-          && verdicts.bindOrDrop(entry.call(), entry.origin(), false, remainders)) {
-        queue(entry.call(), entry.origin().lane(), true, touches);
-      }
-    }
-  }
-
-  /** One that has no place yet, or has lost it, takes the last in its lines. */
-  private void keepWaiting(
-      Candidate candidate, boolean keepsPlace, Touches touches, Remainders remainders) {
-    Call call = candidate.call();
-    Candidate.Origin origin = candidate.origin();
-    if (origin != null) {
-      if (verdicts.bindOrDrop(call, origin, !keepsPlace, remainders)) {
-        queue(call, origin.lane(), keepsPlace, touches);
-      }
-    } else if (!books.queue().contains(call.id())) {
-      if (keepsPlace && verdicts.bindDelayed(candidate, remainders)) {
-        books.delayed().remove(call.id());
-        queue(call, candidate.lane(), true, touches);
-      }
-    } else if (!keepsPlace) {
-      if (!verdicts.refuseIfBlockedForLong(candidate, remainders)) {
-        books.queue().change(call, List.of(), ticketOf(call, false, books));
-      }
-    } else if (!lineup.isPlaced(candidate)) {
-      books.queue().remove(call.id());
-      queue(call, candidate.lane(), true, touches);
-    }
-  }
-
-  private void queue(Call call, int lane, boolean keepsPlace, Touches touches) {
-    CheckedCut cut = merged.cut();
-    books
-        .queue()
-        .add(
-            call,
-            keepsPlace ? touches.linesOf(call) : List.of(),
-            ticketOf(call, keepsPlace, books),
-            new FinalQueue.Arrival(lane, cut.height(), cut.timeMs(), arrivals++));
-  }
-
-  private static Ticket ticketOf(Call call, boolean keepsPlace, Books books) {
-    return Ticket.of(call, books.limits().size().lightTicks(), keepsPlace);
+    queueing.addSurplus(remainders);
   }
 }

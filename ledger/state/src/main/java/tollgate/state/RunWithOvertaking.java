@@ -73,7 +73,7 @@ final class RunWithOvertaking {
         kept.set(position, Ruling.Plain.CROWDED_OUT);
       }
     }
-    Remainders remainders = new Remainders(order, kept, merged.pricing().balances());
+    Remainders remainders = new Remainders(order, kept, merged.pricing().balances(), books.queue());
     for (int position = 0; position < order.size(); position++) {
       Candidate candidate = order.get(position);
       Ruling ruling = kept.get(position);

@@ -87,6 +87,13 @@ final class Signers {
     return hasAnyChanged;
   }
 
+  /** Whether the keys of any of the signers have ever changed. */
+  boolean hasRecordOfAny(Parties parties) {
+    return hasAnyChanged
+        && mayHaveRecord(parties)
+        && parties.signers().stream().anyMatch(it -> find(it).isPresent());
+  }
+
   /** For a call that {@link #lackIn} has let through. */
   LimitedKey limitedKeyOf(Call call) {
     return find(call.caller())

@@ -1,8 +1,10 @@
 package tollgate.state;
 
+import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
-import tollgate.protocol.Call;
+import tollgate.codec.Hash;
+import tollgate.protocol.Amount;
 
 /**
  * What a cut needs to know of a queued deployment to choose it.
@@ -10,35 +12,29 @@ import tollgate.protocol.Call;
  * @param ticks about the most that it takes of a cut
  * @param keepsPlace whether it has its time and stands in its lines. One that could not run in its
  *     turn, by its sender's fault, and found no room among the delayed, has neither
+ * @param earmarks what its purses keep for it: see {@link Earmarks}
  */
-record Ticket(Kind kind, long ticks, boolean keepsPlace) {
-  /** Starting a direct call, and its receipt. */
-  private static final int DIRECT_TICKS = 1_000;
-
+record Ticket(Kind kind, long ticks, boolean keepsPlace, List<Amount> earmarks) {
   /** Each kind waits apart in its lane, so that a crowd of one stands before no other. */
   enum Kind {
     KEYS,
     LIGHT,
     HEAVY,
-    PLAIN
+    PLAIN,
+    /** See {@link Tickets}. */
+    VAST
   }
 
-  static Ticket of(Call call, long lightTicks, boolean keepsPlace) {
-    if (!call.isDirect()) {
-      return new Ticket(Kind.PLAIN, DirectCalls.PLAIN_TICKS, keepsPlace);
-    }
-    Kind byWork = call.work() > lightTicks ? Kind.HEAVY : Kind.LIGHT;
-    return new Ticket(
-        call.intent().change().isPresent() ? Kind.KEYS : byWork,
-        DIRECT_TICKS + call.work(),
-        keepsPlace);
+  long earmarkIn(Hash purse) {
+    return earmarks.stream().filter(it -> it.purse().equals(purse)).mapToLong(Amount::tokens).sum();
   }
 
   static Ticket decode(Decoder in) {
-    return new Ticket(in.tag(Kind.values()), in.nat(), in.bool());
+    return new Ticket(
+        in.tag(Kind.values()), in.nat(), in.bool(), in.list(in.remaining(), Amount::decode));
   }
 
   Encoder encode(Encoder out) {
-    return out.tag(kind).nat(ticks).bool(keepsPlace);
+    return out.tag(kind).nat(ticks).bool(keepsPlace).list(earmarks, Amount::encode);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
@@ -37,6 +38,7 @@ final class Verdicts {
   private final CheckedCut cut;
   private final Pricing pricing;
   private final Receipts writer;
+  private final BareIds bareIds;
   private final boolean isQueueLong;
 
   private final List<Dropped> dropped = new ArrayList<>();
@@ -54,7 +56,9 @@ final class Verdicts {
   /** Those that no run keeps: of refusals, of what is queued and of direct calls. */
   private final List<KeptId> idsToKeep = new ArrayList<>();
 
-  Verdicts(Books books, CheckedCut cut, Pricing pricing, Receipts writer, int entries) {
+  Verdicts(
+      Books books, CheckedCut cut, Pricing pricing, Receipts writer, BareIds bareIds, int entries) {
+    this.bareIds = bareIds;
     this.books = books;
     this.cut = cut;
     this.pricing = pricing;
@@ -78,7 +82,9 @@ final class Verdicts {
   }
 
   List<KeptId> idsToKeep() {
-    return idsToKeep;
+    return bareIds.keptForLong().isEmpty()
+        ? idsToKeep
+        : Stream.concat(idsToKeep.stream(), bareIds.keptForLong().stream()).toList();
   }
 
   /** Whether a deployment with a first receipt had no final one when this cut began. */
@@ -141,7 +147,9 @@ final class Verdicts {
 
   /** Returns whether a delayed one has had a first receipt by now. */
   boolean bindDelayed(Candidate candidate, Remainders remainders) {
-    if (!candidate.waited().isQueued() && bind(candidate.call(), remainders)) {
+    if (!candidate.waited().isQueued()
+        && bareIds.refusalOf(candidate) == null
+        && bind(candidate.call(), remainders)) {
       books.delayed().onQueued(candidate.id());
       return true;
     }
@@ -166,6 +174,7 @@ final class Verdicts {
     if (kept == null) {
       books.judged().add(call.id(), call.untilMs());
     }
+    bareIds.claim(call);
     notRun.add(writer.queued(call, kept));
     return true;
   }
@@ -235,6 +244,7 @@ final class Verdicts {
   private void accept(Candidate candidate) {
     markJudged(candidate);
     started.put(candidate.id(), candidate);
+    bareIds.claim(candidate.call());
     KeptId kept = candidate.deposit().keptId();
     if (kept != null && candidate.call().isDirect()) {
       idsToKeep.add(kept);
@@ -242,7 +252,7 @@ final class Verdicts {
   }
 
   /** If its id cannot be paid for, it is not judged. */
-  private void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
+  void refuse(Candidate candidate, Refusal refusal, Remainders remainders) {
     Candidate.Origin origin = candidate.origin();
     if (keepUnrun(candidate.call(), candidate.deposit().keptId(), remainders)) {
       noteRefusal(candidate, refusal);
@@ -256,6 +266,7 @@ final class Verdicts {
   /** For one whose id needs no deposit now. */
   void noteRefusal(Candidate candidate, Refusal refusal) {
     markJudged(candidate);
+    bareIds.onRefused(candidate);
     notRun.add(writer.refused(candidate, refusal));
   }
 

@@ -1,12 +1,16 @@
 package tollgate.state;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.machine.Budget;
 import tollgate.state.CheckedCut.Entry;
 import tollgate.state.ServiceStory.Published;
@@ -39,6 +43,42 @@ class QueueDrainsTest {
 
     assertThat(exchange.fate(call)).isEqualTo("EXECUTED");
     assertThat(exchange.ledger.sizes().running()).isZero();
+  }
+
+  /** Each call imports 7 services of 60 KB, and none of those that the call before it does. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2 * Exchange.MONEY})
+  void callsThatTakeTurnsAtVastImportsHoldNoLineForLong(long amount) {
+    Published desk =
+        story.deploy("desk", "ends never { method pay(s: Stack) { deposit(s, owner) } }");
+    String members =
+        "ends never { method ping() { }\nview text(): String<60000> { return \"%s\" } }";
+    List<Published> vast =
+        many(21, i -> story.deploy("vast" + i, members.formatted("x".repeat(60_000))));
+    List<Entry> calls =
+        many(
+            90,
+            i -> {
+              List<Published> imports = new ArrayList<>(vast.subList(i % 3 * 7, i % 3 * 7 + 7));
+              String pings =
+                  imports.stream().map(it -> it.label() + ".ping()\n").collect(joining());
+              imports.add(desk);
+              return story.block(
+                  1,
+                  pings + "desk.pay(draw(wallet, %d))".formatted(amount),
+                  imports.toArray(Published[]::new));
+            });
+    exchange.cutOf(List.of(calls));
+    Entry honest = story.block(2, "desk.pay(draw(wallet, 1))", desk);
+    exchange.cut(honest);
+
+    IntStream.range(0, 25).forEach(_ -> exchange.cut());
+
+    assertThat(exchange.fate(honest)).isEqualTo("EXECUTED");
+    exchange.settle();
+    assertThat(calls)
+        .extracting(exchange::fate)
+        .containsOnly(amount == 1 ? "EXECUTED" : "short-of-funds");
   }
 
   @Test

@@ -15,7 +15,8 @@ import tollgate.protocol.Receipt;
 
 /**
  * Waiting changes no outcome. Each history runs on a ledger whose cuts hold everything, and on one
- * whose cuts are tiny. {@code -Dtollgate.seeds=N} runs more of them.
+ * whose cuts are tiny. {@code -Dtollgate.seeds=N} runs more of them, from {@code
+ * tollgate.firstSeed} on.
  */
 class SameOutcomesTest {
   private static final CutLimits STANDARD = CutLimits.STANDARD;
@@ -38,7 +39,8 @@ class SameOutcomesTest {
                   STANDARD.waiting()));
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("tollgate.seeds", 4));
+    long first = Long.getLong("tollgate.firstSeed", 1);
+    return LongStream.range(first, first + Long.getLong("tollgate.seeds", 4));
   }
 
   @ParameterizedTest

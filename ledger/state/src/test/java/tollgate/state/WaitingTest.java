@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.CutLimits;
 import tollgate.kernel.Data;
@@ -297,9 +296,6 @@ class WaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/free-calls-hold-any-service.md",
-      withExceptions = AssertionError.class)
   void freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong() {
     assertThat(cutsToPassFreeCalls(2)).isLessThan(25);
   }
@@ -417,9 +413,6 @@ class WaitingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/payments-pass-queued-calls.md",
-      withExceptions = AssertionError.class)
   void aBidderCannotCallAQueuedBidOffByEmptyingItsPurse() {
     Published mill =
         story.deploy(

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
@@ -593,7 +592,6 @@ class AccountsTest {
 
   /** Bytes do not say that their nonce was chosen, so the client does not look for a twin. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/twins-both-run.md", withExceptions = AssertionError.class)
   void twinsThatAreSentAsBytesPayOnce() throws IOException {
     settled("account owners --from dev:55 --owner dev:56 --owner dev:57 --save either.account");
     Window window = Window.starting(System.currentTimeMillis(), 500_000);

@@ -1,0 +1,80 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tollgate.kernel.service.Service;
+import tollgate.machine.Budget;
+import tollgate.state.CheckedCut.Entry;
+import tollgate.state.ServiceStory.Published;
+
+/** A sender cannot decide later whether its queued call counts. */
+class EarmarksTest {
+  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+  private final ServiceStory story = new ServiceStory(exchange);
+  private final Published mill =
+      story.deploy(
+          "mill",
+          """
+          ends never {
+            asset coin
+            method grind() { %s }
+            method give() { deposit(mint(coin, 10), caller()) }
+            method bid(offer: Stack) { deposit(offer, owner) }
+            method redeem(pay: Stack<coin>) { burn(pay) }
+          }"""
+              .formatted(CutSharesTest.HASHING));
+
+  @Test
+  void aLaterPaymentWaitsOnlyIfItNeedsTheSameMoney() {
+    Entry bid = behindAFlood("mill.bid(draw(wallet, 600))");
+    Entry small = exchange.transfer(1, 3, 400);
+    Entry large = exchange.transfer(1, 3, 1);
+
+    exchange.cut(small);
+    exchange.cut(large);
+
+    assertThat(Stream.of(bid, small, large).map(exchange::fate))
+        .containsExactly("unanswered", "EXECUTED", "unanswered");
+    exchange.settle();
+    assertThat(Stream.of(bid, large).map(exchange::fate))
+        .containsExactly("EXECUTED", "short-of-funds");
+  }
+
+  @Test
+  void anAssetIsEarmarkedToo() {
+    story.call(1, "mill.give()", mill);
+    story.name("coin", new Service.Asset("coin", false).idIn(mill.entry().authorized().id()));
+    Published other =
+        story.deploy("other", "ends never { method take(s: Stack<coin>) { deposit(s, owner) } }");
+    Entry first = behindAFlood("mill.redeem(draw<coin>(wallet, 10))");
+    Entry second = story.block(1, "other.take(draw<coin>(wallet, 10))", other);
+
+    exchange.cut(second);
+    exchange.settle();
+
+    assertThat(Stream.of(first, second).map(exchange::fate))
+        .containsExactly("EXECUTED", "short-of-asset");
+  }
+
+  @Test
+  void anOverdrawnCallCannotBeFundedWhileItWaits() {
+    Entry bid = behindAFlood("mill.bid(draw(wallet, %d))".formatted(MONEY + 1));
+
+    exchange.cut(exchange.transfer(3, 1, 1));
+    exchange.settle();
+
+    assertThat(exchange.fate(bid)).isEqualTo("short-of-funds");
+  }
+
+  private Entry behindAFlood(String body) {
+    exchange.cutOf(
+        List.of(Stream.generate(() -> story.block(2, "mill.grind()", mill)).limit(40).toList()));
+    Entry call = story.block(1, body, mill);
+    exchange.cut(call);
+    return call;
+  }
+}
