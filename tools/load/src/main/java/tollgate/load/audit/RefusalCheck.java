@@ -1,6 +1,8 @@
 package tollgate.load.audit;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import tollgate.codec.Hash;
@@ -23,6 +25,10 @@ final class RefusalCheck implements Check {
   private final Hindsight hindsight;
   private final EscrowCheck escrows;
   private final Findings findings;
+  private final QueuedTimes queued = new QueuedTimes();
+
+  /** By their openings, when the closes were final that the present cut has run. */
+  private final Map<Long, Long> closedMs = new HashMap<>();
 
   RefusalCheck(
       Subject subject,
@@ -39,14 +45,21 @@ final class RefusalCheck implements Check {
 
   @Override
   public void onCut(Witness.Cut cut) {
+    closedMs.clear();
     for (Receipt receipt : cut.receipts()) {
       Refusal refusal = receipt.refusal();
       Line.Sent sent = subject.sent(receipt.id());
+      long finalMs = queued.finalMsOf(receipt);
+      if (sent != null
+          && sent.planned().action() instanceof Action.Close(long opening)
+          && receipt.status() == Receipt.Status.EXECUTED) {
+        closedMs.merge(opening, finalMs, Math::min);
+      }
       if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
         if (movesAnything(receipt.movements())) {
           complain(sent, cut.height(), "and was charged", refusal);
-        } else if (!isTrue(refusal, sent, receipt, cut)) {
+        } else if (!isTrue(refusal, sent, receipt, cut) && !followsAClose(refusal, sent, finalMs)) {
           complain(sent, cut.height(), "without cause", refusal);
         }
       }
@@ -86,6 +99,14 @@ final class RefusalCheck implements Check {
       // And none of them draws an asset.
       case Refusal.ShortOfAsset _, Refusal.Frozen _ -> false;
     };
+  }
+
+  /** A close that was queued ends its service before the later calls of the cut that runs it. */
+  private boolean followsAClose(Refusal refusal, Line.Sent sent, long finalMs) {
+    return refusal instanceof Refusal.ImportRetired
+        && subject.usesServices()
+        && sent.planned().action() instanceof Action.Call call
+        && closedMs.getOrDefault(call.opening(), Long.MAX_VALUE) < finalMs;
   }
 
   /** A service refuses calls from the moment of its end, before any receipt tells of that. */

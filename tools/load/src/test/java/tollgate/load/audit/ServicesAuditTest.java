@@ -215,6 +215,37 @@ class ServicesAuditTest {
   }
 
   @Test
+  void soMayOneBeInTheCutOfItsCloseOnlyIfThatWasQueued() throws IOException {
+    Receipt close = first(Action.Close.class, Status.EXECUTED, _ -> true);
+    Receipt bid =
+        first(
+            Action.Bid.class,
+            Status.EXECUTED,
+            it -> it.effects().names().equals(close.effects().names()));
+    Receipt late = first(Action.Bid.class, Status.REFUSED, _ -> true);
+    var excuse = new Refusal.ImportRetired(new Import(bid.effects().names().getFirst(), Hash.ZERO));
+    Receipt refused =
+        with(with(with(late, "id", bid.id()), "timeMs", close.timeMs()), "refusal", excuse);
+    Receipt queued =
+        new Receipt(
+            close.id(),
+            Status.RUNNING,
+            bid.height(),
+            close.timeMs() - 1,
+            close.program(),
+            0,
+            0,
+            Charge.NONE,
+            Movements.NONE,
+            new Effects(List.of(), List.of(), List.of(), List.of(), List.of()),
+            null);
+    Rehearsed network = TRUE.replacing(close, close, refused);
+
+    assertThat(broken(network.replacing(bid))).contains(Promise.REFUSAL_JUSTIFIED);
+    assertThat(broken(network.replacing(bid, queued))).doesNotContain(Promise.REFUSAL_JUSTIFIED);
+  }
+
+  @Test
   void anEndMayCollectFromItsServiceButNotFromAUser() throws IOException {
     assertThat(collectingFrom(Hash.ofText("the service"))).isEmpty();
     assertThat(collectingFrom(POPULATION.purse(7).address())).containsOnly(Promise.JUDGED_ONCE);
