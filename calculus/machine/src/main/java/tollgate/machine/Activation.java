@@ -206,7 +206,12 @@ final class Activation implements Patterns.Slots {
 
   /** Notes the term that is being run. */
   void enter(Proc proc) {
-    term = Proc.NIL.equals(proc) && cut.has(NIL_RETIRES_NOTHING) ? term : proc;
+    term =
+        proc instanceof Proc.Par(List<Proc> parts)
+                && parts.isEmpty()
+                && cut.has(NIL_RETIRES_NOTHING)
+            ? term
+            : proc;
   }
 
   /** Whether it would have retired its program, whichever way it had gone on. */

@@ -102,6 +102,7 @@ final class Arrival {
   private final Slice slice;
   private final Leftovers leftovers;
   private final Term term;
+  private final Port first;
   private final Run run;
 
   /** The owner of its first name, if a search may go on there. */
@@ -137,9 +138,10 @@ final class Arrival {
     this.from = cursor.from();
     this.parkedAt = cursor.parkedAt();
     this.firings = cursor.firings();
-    this.fromSerials = new ArrayList<>(cursor.search().fromSerials());
+    List<Long> saved = cursor.search().fromSerials();
+    this.fromSerials = saved.isEmpty() ? new ArrayList<>(2) : new ArrayList<>(saved);
     this.wasNotMeant = cursor.search().wasNotMeant();
-    Port first = term.ports().getFirst();
+    this.first = term instanceof Message message ? message.port() : term.ports().getFirst();
     this.home = cut.has(SEARCHES_GO_ON) && first.open() == null ? first.owner() : Port.NO_OWNER;
     this.isAtHome = home != Port.NO_OWNER && cut.queues().isServing(home);
     this.isGivenBack = cursor.search().isGivenBack();
@@ -199,7 +201,7 @@ final class Arrival {
     if (term instanceof Message message && isParked() && !isInChannel(message)) {
       return Outcome.PASSED;
     }
-    long owner = term.ports().getFirst().owner();
+    long owner = first.owner();
     if (owner != Port.NO_OWNER
         && !cut.queues().isServing(owner)
         && cut.precedence().mustQueue(owner, run)
@@ -214,7 +216,7 @@ final class Arrival {
 
   /** An upgrade's call has had its turn in the first version's queue, and keeps its names. */
   private boolean isOfAVersion() {
-    Name name = Objects.requireNonNull(term.ports().getFirst().anchor());
+    Name name = Objects.requireNonNull(first.anchor());
     Author serving = cut.has(Absence.IS_CHECKED) ? cut.queues().activeAuthor() : null;
     return serving != null
         && !name.published()
@@ -237,13 +239,20 @@ final class Arrival {
 
   /** Whether an open name has taken another shape since the term's type test. */
   private boolean isReshaped() {
+    if (term instanceof Message) {
+      return isReshaped(first);
+    }
     for (Port port : term.ports()) {
-      Shape inUse = port.open() == null ? null : state.space().openShape(port.id());
-      if (inUse != null && !inUse.equals(port.shape())) {
+      if (isReshaped(port)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isReshaped(Port port) {
+    Shape inUse = port.open() == null ? null : state.space().openShape(port.id());
+    return inUse != null && !inUse.equals(port.shape());
   }
 
   private Outcome send(Message message) {
@@ -424,9 +433,13 @@ final class Arrival {
 
   /** A firing does not walk a stack, and a receive of one message takes one of any length. */
   private long weightInJoin(Rope values) {
-    return values.tokens() > 0 && cut.has(JOINS_ANY_STACK)
-        ? values.bytes() - Stack.among(values).stream().mapToLong(Stack::bytes).sum()
-        : values.bytes();
+    long bytes = values.bytes();
+    if (values.tokens() > 0 && cut.has(JOINS_ANY_STACK)) {
+      for (Value value : values) {
+        bytes -= value instanceof Stack stack ? stack.bytes() : 0;
+      }
+    }
+    return bytes;
   }
 
   /** Sets the limits of the search for a next match, or says why there is none for now. */

@@ -179,7 +179,9 @@ final class Books {
    */
   private void pay(Stack stack, @Nullable Hash purse, boolean isDeposit) {
     for (int i = 0; i < stack.runCount(); i++) {
-      if (defers(stack, i, rest -> new Task.Payment(rest, purse, isDeposit && keepsEveryLeg()))) {
+      if (i >= RUNS_PAID_AT_ONCE
+          && defers(
+              stack, i, rest -> new Task.Payment(rest, purse, isDeposit && keepsEveryLeg()))) {
         return;
       }
       Stack.Tokens run = stack.run(i);
@@ -239,7 +241,11 @@ final class Books {
 
   void pair(Task.Firing firing) {
     pairings.nat(firing.continuation().serial());
-    pairings.list(firing.messages(), (message, out) -> out.nat(message.serial()));
+    List<Message> messages = firing.messages();
+    pairings.nat(messages.size());
+    for (int i = 0; i < messages.size(); i++) {
+      pairings.nat(messages.get(i).serial());
+    }
   }
 
   void print(Value value, boolean isError) {
@@ -304,12 +310,7 @@ final class Books {
         state.touch(run);
       }
     }
-    long held = heldAtStart - unreleased;
-    Map<Hash, Long> byPurse = changes.held();
-    for (long count : byPurse.values()) {
-      held += count;
-    }
-    state.held().change(byPurse, timeMs);
+    long held = heldAtStart - unreleased + changes.changeHeld(state.held(), timeMs);
     Invariant.check(held == state.heldTokens(), "the terms hold what came in and did not leave");
     Counters before = state.counters();
     Hash pairingHash =
@@ -367,7 +368,8 @@ final class Books {
     Hash remembered = keepsEveryLeg() ? newHome : null;
     int done = 0;
     for (; done < stack.runCount(); done++) {
-      if (defers(stack, done, rest -> new Task.Release(rest, fate == Fate.SPENT, remembered))) {
+      if (done >= RUNS_PAID_AT_ONCE
+          && defers(stack, done, rest -> new Task.Release(rest, fate == Fate.SPENT, remembered))) {
         unreleased += stack.runs().slice(done, stack.runCount()).tokens();
         break;
       }
@@ -380,7 +382,7 @@ final class Books {
 
   /** Queues the runs of a stack from an index on, if the slice has no room for them. */
   private boolean defers(Stack stack, int from, Function<Stack, Task.Work> work) {
-    if (from < RUNS_PAID_AT_ONCE || serving == null || slice.hasRoom()) {
+    if (serving == null || slice.hasRoom()) {
       return false;
     }
     queues.add(serving, Task.NO_AUTHOR, work.apply(runsFrom(from, stack)));

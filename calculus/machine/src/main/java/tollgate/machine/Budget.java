@@ -1,9 +1,7 @@
 package tollgate.machine;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.kernel.CutLimits;
 import tollgate.machine.primitive.Meter;
 
@@ -106,12 +104,17 @@ public record Budget(
    * None depends on what another deployment does.
    */
   long[] firstSlices(List<Accepted> accepted, long poolTicks) {
-    Map<Hash, Integer> counts = HashMap.newHashMap(accepted.size());
-    accepted.forEach(each -> counts.merge(each.party(), 1, Integer::sum));
-    long share = Math.clamp(poolTicks, 0, ticks(sharedWork)) / Math.max(1, counts.size());
+    HashIndex parties = new HashIndex(accepted.size());
+    int[] numbers = new int[accepted.size()];
+    int[] counts = new int[numbers.length];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = parties.number(accepted.get(i).party());
+      counts[numbers[i]]++;
+    }
+    long share = Math.clamp(poolTicks, 0, ticks(sharedWork)) / Math.max(1, parties.size());
     long[] slices = new long[accepted.size()];
     for (int i = 0; i < slices.length; i++) {
-      long part = share / counts.getOrDefault(accepted.get(i).party(), 1);
+      long part = share / counts[numbers[i]];
       slices[i] = Math.min(leastTicks() + part, sliceTicks());
     }
     return slices;

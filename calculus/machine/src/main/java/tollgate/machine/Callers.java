@@ -176,8 +176,15 @@ final class Callers {
 
   /** A join is called on its published names, or on any of them if it has none. */
   private static boolean isCalling(Continuation continuation, int bind) {
-    return continuation.ports().get(bind).published() != null
-        || continuation.ports().stream().allMatch(port -> port.published() == null);
+    if (continuation.ports().get(bind).published() != null) {
+      return true;
+    }
+    for (Port port : continuation.ports()) {
+      if (port.published() != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether a receive compares its caller with an address. */

@@ -42,7 +42,18 @@ final class Collector {
   private static final int RUN_TICKS = 1024;
 
   /** To send on a name, or to receive on it. */
-  private record Ability(References.Key name, Rights right) {}
+  private record Ability(References.Key name, Rights right) {
+    // A record's own two go through method handles.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Ability it && right == it.right && name.compareTo(it.name) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(31 * (31 * name.run() + name.index()) + right.ordinal());
+    }
+  }
 
   private record Search(Ability sought, Iterator<Mention> mentions) {}
 
@@ -165,9 +176,10 @@ final class Collector {
 
   /** Whether a term that could be woken has an ability. If none has, all that have it are dead. */
   private boolean isUsable(Ability suspect) {
-    Set<Ability> seen = new HashSet<>();
-    ArrayDeque<Ability> unsearched = new ArrayDeque<>(List.of(suspect));
-    ArrayDeque<Search> searches = new ArrayDeque<>();
+    Set<Ability> seen = HashSet.newHashSet(2);
+    ArrayDeque<Ability> unsearched = new ArrayDeque<>(2);
+    unsearched.add(suspect);
+    ArrayDeque<Search> searches = new ArrayDeque<>(2);
     long giveUpAt = cut.slice().ticks() + SEARCH_TICKS_MAX;
     // Depth first, since a name's newest or oldest holder most often leads straight to a published
     // contract.

@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,13 +167,14 @@ final class Deposits {
       return start.isRoot() ? 0 : Weight.unitsOfTerm(start.frame(), Stack.EMPTY, 1);
     }
     Task.Firing firing = (Task.Firing) work;
-    List<Term> used = new ArrayList<>(firing.taken());
-    if (!firing.continuation().receive().persistent()) {
-      used.add(firing.continuation());
+    Continuation fired = firing.continuation();
+    long units = 0;
+    for (Message taken : firing.taken()) {
+      units += Weight.unitsOfTerm(taken.values(), Stack.EMPTY, 1);
     }
-    return used.stream()
-        .mapToLong(term -> Weight.unitsOfTerm(term.values(), Stack.EMPTY, term.ports().size()))
-        .sum();
+    return fired.receive().persistent()
+        ? units
+        : units + Weight.unitsOfTerm(fired.values(), Stack.EMPTY, fired.ports().size());
   }
 
   /** Puts the terms that came and went since the last call down to a run. */
@@ -182,7 +182,9 @@ final class Deposits {
     // Taking a deposit back from a task is one more departure.
     while (!storage.isSettled()) {
       DepositPool pool = poolOf(run);
-      storage.takeDepartures().forEach(gone -> free(gone, pool));
+      for (Storage.Departure gone : storage.takeDepartures()) {
+        free(gone, pool);
+      }
       charge(storage.takeArrivals(), pool);
     }
   }

@@ -136,9 +136,17 @@ final class Isolation {
       trial.addresses.forEach(all::add);
     }
     cut.purses().prefetch(all);
-    trials.removeIf(
-        trial -> trial.addresses.stream().anyMatch(it -> cut.purses().balance(it) == 0));
+    trials.removeIf(this::mayOpenAPurse);
     return trials;
+  }
+
+  private boolean mayOpenAPurse(Trial trial) {
+    for (Hash address : trial.addresses) {
+      if (cut.purses().balance(address) == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void findAddresses(List<Data> values, Trial trial) {

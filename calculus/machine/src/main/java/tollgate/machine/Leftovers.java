@@ -3,8 +3,6 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import tollgate.kernel.Proc;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
@@ -112,21 +110,30 @@ final class Leftovers {
   private boolean isAnothersCall(Task.Firing firing, Run run) {
     Continuation fired = firing.continuation();
     Author author = fired.author();
-    Predicate<Message> isAnothers =
-        it ->
-            it.servesAnother()
-                || it.sender().author() != author.serial()
-                || !it.cause().equals(author.id());
     if (fired.receive().persistent()) {
-      return firing.messages().stream().anyMatch(isAnothers)
-          && Taken.by(firing, cut).calls().stream().anyMatch(isAnothers);
+      return anyIsAnothers(firing.messages(), author)
+          && anyIsAnothers(Taken.by(firing, cut).calls(), author);
     }
-    return fired.servesAnother()
-        || !fired.cause().equals(author.id())
-        || IntStream.range(0, firing.messages().size())
-            .filter(bind -> mayBeACall(fired, bind, run))
-            .mapToObj(firing.messages()::get)
-            .anyMatch(isAnothers);
+    boolean isAnothers = fired.servesAnother() || !fired.cause().equals(author.id());
+    for (int bind = 0; !isAnothers && bind < firing.messages().size(); bind++) {
+      isAnothers = mayBeACall(fired, bind, run) && isAnothers(firing.messages().get(bind), author);
+    }
+    return isAnothers;
+  }
+
+  private static boolean anyIsAnothers(List<Message> messages, Author author) {
+    for (Message message : messages) {
+      if (isAnothers(message, author)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAnothers(Message message, Author author) {
+    return message.servesAnother()
+        || message.sender().author() != author.serial()
+        || !message.cause().equals(author.id());
   }
 
   /** Another's call may go on through a receive that the program itself parked. */

@@ -325,6 +325,16 @@ public final class Machine {
     state.directory().prefetch(labelKeys);
   }
 
+  /** A hint that {@link #held} will be asked of these. It counts for nothing. */
+  public void prefetchHeld(List<Hash> purses) {
+    state.held().prefetch(purses);
+  }
+
+  /** A hint that {@link #hasLabel} will be asked of these labels' keys. It counts for nothing. */
+  public void prefetchKept(List<Hash> labelKeys) {
+    state.directory().prefetchKept(labelKeys);
+  }
+
   /** The program that {@link #published} would have to load. */
   public Optional<Directory.ProgramSize> programBehind(Hash labelKey) {
     return Optional.ofNullable(state.directory().programBehind(labelKey));

@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -160,7 +161,8 @@ public record Need(
     }
     Header header = instance.program().program().header();
     List<Hash> payees = new ArrayList<>(2);
-    for (int slot : profile.payees().stream().toArray()) {
+    BitSet slots = profile.payees();
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       if (slot >= header.inputs()) {
         payees.add(instance.purses().get(slot - header.inputs()));
       } else if (slot < header.parameters().size()

@@ -195,9 +195,11 @@ final class Placeholders {
 
   /** For runs that are never stored: refunds each program but those that would have stayed. */
   void refundProgramsUnless(Predicate<Author> stays) {
-    started.stream()
-        .filter(each -> !stays.test(each.author()))
-        .forEach(each -> deposits.refund(each.deposit()));
+    for (Started each : started) {
+      if (!stays.test(each.author())) {
+        deposits.refund(each.deposit());
+      }
+    }
   }
 
   /** Whether an address with no balance has a purse all the same. */

@@ -101,14 +101,21 @@ public record Progress(
   private static Progress joined(List<Progress> parts) {
     Progress first = parts.getFirst();
 
-    Map<Hash, Long> credits = new LinkedHashMap<>();
-    all(parts, Progress::credits).forEach(it -> credits.merge(it.purse(), it.amount(), Long::sum));
+    Map<Hash, Credit> credits = new LinkedHashMap<>(4);
+    long reductions = 0;
+    for (Progress part : parts) {
+      reductions += part.reductions;
+      for (Credit credit : part.credits) {
+        credits.merge(
+            credit.purse, credit, (one, other) -> new Credit(one.purse, one.amount + other.amount));
+      }
+    }
     return new Progress(
         first.deployment,
         first.phase,
-        parts.stream().mapToLong(Progress::reductions).sum(),
+        reductions,
         first.charge,
-        credits.entrySet().stream().map(it -> new Credit(it.getKey(), it.getValue())).toList(),
+        new ArrayList<>(credits.values()),
         all(parts, Progress::legs),
         all(parts, Progress::output),
         all(parts, Progress::errorOutput),
@@ -117,8 +124,13 @@ public record Progress(
   }
 
   private static <T> List<T> all(List<Progress> parts, Function<Progress, List<T>> field) {
-    List<T> all = new ArrayList<>();
-    parts.forEach(part -> all.addAll(field.apply(part)));
+    List<T> all = new ArrayList<>(0);
+    for (Progress part : parts) {
+      List<T> more = field.apply(part);
+      if (!more.isEmpty()) {
+        all.addAll(more);
+      }
+    }
     return all;
   }
 }

@@ -2,12 +2,11 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
+import tollgate.machine.state.Held;
 
 /** By how much a cut has changed each purse's balance, and what is held for it. */
 final class PurseChanges {
@@ -59,14 +58,13 @@ final class PurseChanges {
     return emptied;
   }
 
-  /** Those that are not zero, as their purses came. */
-  Map<Hash, Long> held() {
-    Map<Hash, Long> byPurse = LinkedHashMap.newLinkedHashMap(purses.size());
-    for (int number = 0; number < purses.size(); number++) {
-      if (held[number] != 0) {
-        byPurse.put(purses.get(number), held[number]);
-      }
+  /** Makes the changes in what is held, and returns their sum. */
+  long changeHeld(Held totals, long timeMs) {
+    totals.change(purses, held, timeMs);
+    long sum = 0;
+    for (long change : held) {
+      sum += change;
     }
-    return byPurse;
+    return sum;
   }
 }

@@ -2,11 +2,10 @@ package tollgate.machine;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.kernel.Leg;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -27,6 +26,8 @@ final class Report {
   /** A leg is added to a like one among so many before it. */
   private static final int RECENT_LEGS = 4;
 
+  private static final int FEW_CREDITS = 8;
+
   // What each takes in a receipt, besides its text.
   private static final int LINE_BYTES = 4;
   private static final int EVENT_BYTES = 100;
@@ -35,7 +36,11 @@ final class Report {
 
   private final Hash deployment;
   private final @Nullable Account account;
-  private final Map<Hash, long[]> credits = new LinkedHashMap<>(4);
+  private final List<Progress.Credit> credits = new ArrayList<>(2);
+
+  /** The places of the credits, once they are many. */
+  private @Nullable HashIndex credited;
+
   private final List<Leg> legs = new ArrayList<>(4);
   private final Origins.Scope scope = new Origins.Scope();
   private final List<String> output = new ArrayList<>(0);
@@ -67,7 +72,26 @@ final class Report {
 
   void credit(Hash purse, long amount) {
     ended = null;
-    credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
+    int at = placeOf(purse);
+    if (at == credits.size()) {
+      credits.add(new Progress.Credit(purse, amount));
+    } else {
+      credits.set(at, new Progress.Credit(purse, credits.get(at).amount() + amount));
+    }
+  }
+
+  private int placeOf(Hash purse) {
+    if (credited == null && credits.size() > FEW_CREDITS) {
+      credited = new HashIndex(2 * FEW_CREDITS);
+      for (Progress.Credit credit : credits) {
+        credited.number(credit.purse());
+      }
+    }
+    int at = credited == null ? 0 : credited.number(purse);
+    while (at < credits.size() && !credits.get(at).purse().equals(purse)) {
+      at++;
+    }
+    return at;
   }
 
   /** The same money can be rehomed until its sum overflows, as it did before rules 7. */
@@ -147,8 +171,7 @@ final class Report {
     if (ended != null) {
       return ended;
     }
-    List<Progress.Credit> credited = new ArrayList<>(credits.size());
-    credits.forEach((purse, amount) -> credited.add(new Progress.Credit(purse, amount[0])));
+
     Progress.Phase phase = Progress.Phase.LATER;
     Progress.Charge charge = Progress.Charge.NONE;
     if (account != null) {
@@ -169,7 +192,7 @@ final class Report {
         phase,
         reductions,
         charge,
-        credited,
+        new ArrayList<>(credits),
         legs,
         output,
         errorOutput,

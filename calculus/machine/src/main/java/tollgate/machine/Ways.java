@@ -56,9 +56,10 @@ public final class Ways {
 
   /** For how many slices a deployment keeps its place. */
   public static int slicesOf(Need need, List<Publication> imports) {
-    boolean isSlow =
-        lateReachOf(need, Limit.SLICE) != Reach.NONE
-            || imports.stream().anyMatch(it -> mayBeLate(need, it, Limit.SLICE));
+    boolean isSlow = lateReachOf(need, Limit.SLICE) != Reach.NONE;
+    for (int i = 0; !isSlow && i < imports.size(); i++) {
+      isSlow = mayBeLate(need, imports.get(i), Limit.SLICE);
+    }
     return isSlow ? SLICES_MAX : 1;
   }
 

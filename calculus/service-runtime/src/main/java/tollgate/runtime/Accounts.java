@@ -45,14 +45,14 @@ final class Accounts {
   private final Hash deployment;
   private final Hash payer;
   private final Tariff tariff;
-  private final List<Movement> movements = new ArrayList<>();
-  private final List<Stack> loose = new ArrayList<>();
+  private final List<Movement> movements = new ArrayList<>(10);
+  private final List<Stack> loose = new ArrayList<>(4);
   private final List<Leg> legs = new ArrayList<>(4);
 
   /** Copies of the stacks in hand at the savepoint, which go home if all since is undone. */
   private final List<Stack> refunds = new ArrayList<>(1);
 
-  private final Set<Hash> opened = HashSet.newHashSet(0);
+  private Set<Hash> opened = Set.of();
   private final List<Instance.Claim> collected = new ArrayList<>(0);
 
   /** Absent while only tokens have moved. */
@@ -72,15 +72,15 @@ final class Accounts {
   }
 
   void debit(Hash purse, long tokens) {
-    add(new Movement.Debit(purse, tokens, false));
+    add(Movement.Kind.DEBIT, purse, tokens, Hash.ZERO);
   }
 
   void credit(Hash purse, long tokens) {
-    add(new Movement.Credit(purse, tokens));
+    add(Movement.Kind.CREDIT, purse, tokens, Hash.ZERO);
   }
 
   void forward(Hash purse, long tokens) {
-    add(new Movement.Forward(purse, tokens));
+    add(Movement.Kind.FORWARD, purse, tokens, Hash.ZERO);
   }
 
   /** Empties a stack into a balance. A purse for tokens must be open. */
@@ -117,7 +117,7 @@ final class Accounts {
     if (tokens > 0) {
       collected.add(new Instance.Claim(address, tokens));
     }
-    add(new Movement.Debit(address, tokens, true));
+    add(Movement.Kind.COLLECTION, address, tokens, Hash.ZERO);
     return track(new Stack(Stack.TOKEN, tokens, address));
   }
 
@@ -136,9 +136,11 @@ final class Accounts {
 
   /** Opens an address's purse, and returns whether it had none. */
   boolean open(Hash address) {
-    boolean isNew = !cut.hasPurse(address) && opened.add(address);
+    boolean isNew = !cut.hasPurse(address) && !opened.contains(address);
     if (isNew) {
-      add(new Movement.Open(address, tariff.tokensFor(Prices.HOME_ROOM)));
+      opened = opened.isEmpty() ? new HashSet<>() : opened;
+      opened.add(address);
+      add(Movement.Kind.OPENING, address, tariff.tokensFor(Prices.HOME_ROOM), Hash.ZERO);
     }
     return isNew;
   }
@@ -165,7 +167,7 @@ final class Accounts {
   }
 
   private void hold(Hash purse, long tokens, Hash service) {
-    add(new Movement.Hold(purse, tokens, service, false));
+    add(Movement.Kind.HOLD, purse, tokens, service);
   }
 
   /** A service keeps a purse's fuel for so many more steps, or fewer if they are negative. */
@@ -177,7 +179,7 @@ final class Accounts {
   /** A service keeps so many more units on a purse's deposit, or fewer if they are negative. */
   void holdDeposit(Hash purse, long moreUnits, Hash service) {
     units += moreUnits;
-    add(new Movement.Hold(purse, tariff.tokensFor(moreUnits), service, true));
+    add(Movement.Kind.HOLD_DEPOSIT, purse, tariff.tokensFor(moreUnits), service);
   }
 
   /** Sends home the fuel and the deposit of something that has gone. */
@@ -248,8 +250,8 @@ final class Accounts {
     long spent = 0;
     for (Movement movement : movements) {
       cut.enter(movement, deployment, payer);
-      held += movement instanceof Movement.Hold ? movement.tokens() : 0;
-      spent += movement instanceof Movement.Debit ? movement.tokens() : -movement.tokens();
+      held += movement.isHold() ? movement.tokens() : 0;
+      spent += movement.isDebit() ? movement.tokens() : -movement.tokens();
     }
     cut.add(new Services.Totals(held, spent, steps, units));
     cut.count(ticks());
@@ -272,7 +274,10 @@ final class Accounts {
     List<Progress.Credit> credits = new ArrayList<>(2);
     HashIndex many = movements.size() > FEW_MOVEMENTS ? new HashIndex(movements.size()) : null;
     for (int i = 0; i < movements.size(); i++) {
-      if (movements.get(i) instanceof Movement.Credit(Hash purse, long tokens)) {
+      Movement credit = movements.get(i);
+      if (credit.kind() == Movement.Kind.CREDIT) {
+        Hash purse = credit.purse();
+        long tokens = credit.tokens();
         int at = many == null ? 0 : many.number(purse);
         while (at < credits.size() && !credits.get(at).purse().equals(purse)) {
           at++;
@@ -294,7 +299,9 @@ final class Accounts {
   Bill bill(long steps) {
     List<Bill.Part> parts = new ArrayList<>(2);
     for (Movement debit : movements) {
-      if (debit instanceof Movement.Debit(Hash purse, long tokens, boolean _)) {
+      if (debit.isDebit()) {
+        Hash purse = debit.purse();
+        long tokens = debit.tokens();
         parts.add(
             new Bill.Part(purse, purse.equals(payer) ? tokens - steps : tokens, stillOwn(purse)));
       }
@@ -306,10 +313,10 @@ final class Accounts {
     long tokens = 0;
     for (Movement movement : movements) {
       boolean isOwn =
-          switch (movement) {
-            case Movement.Hold _, Movement.Credit _ -> purse.equals(movement.purse());
-            case Movement.Open _ -> purse.equals(payer);
-            case Movement.Debit _, Movement.Forward _ -> false;
+          switch (movement.kind()) {
+            case HOLD, HOLD_DEPOSIT, CREDIT -> purse.equals(movement.purse());
+            case OPENING -> purse.equals(payer);
+            case DEBIT, COLLECTION, FORWARD -> false;
           };
       tokens += isOwn ? movement.tokens() : 0;
     }
@@ -317,14 +324,17 @@ final class Accounts {
   }
 
   private long collectable(Hash address) {
-    return collected.stream().anyMatch(it -> it.purse().equals(address))
-        ? 0
-        : cut.collectable(address);
+    for (Instance.Claim taken : collected) {
+      if (taken.purse().equals(address)) {
+        return 0;
+      }
+    }
+    return cut.collectable(address);
   }
 
-  private void add(Movement movement) {
-    if (movement.tokens() != 0) {
-      movements.add(movement);
+  private void add(Movement.Kind kind, Hash purse, long tokens, Hash service) {
+    if (tokens != 0) {
+      movements.add(new Movement(kind, purse, tokens, service));
     }
   }
 }

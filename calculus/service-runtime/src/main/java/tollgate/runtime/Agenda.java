@@ -173,11 +173,14 @@ final class Agenda {
   }
 
   private OrderedMap.@Nullable Entry first(int lightest, int heaviest) {
-    return Arrays.stream(turns, lightest, heaviest + 1)
-        .map(OrderedMap::first)
-        .filter(Objects::nonNull)
-        .min((a, b) -> Arrays.compareUnsigned(a.key(), b.key()))
-        .orElse(null);
+    OrderedMap.Entry first = null;
+    for (int weight = lightest; weight <= heaviest; weight++) {
+      OrderedMap.Entry next = turns[weight].first();
+      if (next != null && (first == null || Arrays.compareUnsigned(next.key(), first.key()) < 0)) {
+        first = next;
+      }
+    }
+    return first;
   }
 
   private static int weightOf(byte[] key) {

@@ -94,7 +94,11 @@ final class Catalog {
         boolean isPlain = addresses.get(n).equals(Hash.ZERO);
         next.add(isPlain ? Services.PLAIN_LINE : decoded.charter().bindings().imports().get(n));
       }
-      next.stream().filter(it -> !lines.contains(it)).forEachOrdered(lines::add);
+      for (Hash line : next) {
+        if (!lines.contains(line)) {
+          lines.add(line);
+        }
+      }
     }
     return lines;
   }
@@ -108,6 +112,18 @@ final class Catalog {
   long turnMsOf(Hash id) {
     Decoded decoded = records.decoded(Family.CHARTER.key(id), Decoded.class, this::decode);
     return decoded == null ? Charter.NEVER : Agenda.turnMsOf(decoded.state());
+  }
+
+  /** For reading ahead: the charter of a service that has ended by a time, if it is at hand. */
+  @Nullable Charter endedBy(Hash id, long timeMs) {
+    Hash key = Family.CHARTER.key(id);
+    Decoded decoded =
+        records.isAtHand(key) && records.isAtHand(Family.STATE.key(id))
+            ? records.decoded(key, Decoded.class, this::decode)
+            : null;
+    return decoded != null && Deployed.endMsOf(decoded.charter(), decoded.state()) <= timeMs
+        ? decoded.charter()
+        : null;
   }
 
   boolean has(Hash id) {

@@ -86,7 +86,9 @@ record Charter(
             + DirectCall.storageUnits(call.instance(), call.intent()),
         addresses,
         List.copyOf(footprint),
-        service.assets().stream().map(it -> it.idIn(call.id())).toList(),
+        service.assets().isEmpty()
+            ? List.of()
+            : service.assets().stream().map(it -> it.idIn(call.id())).toList(),
         call.intent(),
         height,
         null);
@@ -142,13 +144,19 @@ record Charter(
   }
 
   byte[] toBytes() {
-    Encoder out = bindings.encode(new Encoder(1024));
+    return Encoder.bytesOf(this::encode);
+  }
+
+  private void encode(Encoder out) {
+    bindings.encode(out);
     out.hash(program).hash(address).hash(heir).nat(latestMs).nat(units);
     out.list(importAddresses, (each, next) -> next.hash(each));
     out.list(footprint, (id, next) -> next.hash(id));
     out.list(assets, (id, next) -> next.hash(id)).bytes(intent.array()).nat(height);
     out.bool(upgrade != null);
-    return (upgrade == null ? out : upgrade.encode(out)).toArray();
+    if (upgrade != null) {
+      upgrade.encode(out);
+    }
   }
 
   Hash labelKey() {

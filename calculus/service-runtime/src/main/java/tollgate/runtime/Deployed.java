@@ -73,7 +73,11 @@ public final class Deployed {
 
   /** From this time on it takes no call. */
   public long endMs() {
-    byte[] moved = service().ending() == null ? null : state.get(Layout.END_KEY);
+    return service().ending() == null ? charter.latestMs() : endMsOf(charter, state);
+  }
+
+  static long endMsOf(Charter charter, OrderedMap state) {
+    byte[] moved = state.get(Layout.END_KEY);
     return moved == null ? charter.latestMs() : new Decoder(moved).nat();
   }
 

@@ -101,7 +101,7 @@ record Estate(Hash address, Hash service, Hash heir) {
   }
 
   /** An argument may name any bytes as an address. */
-  private static Hash keyOf(Hash address) {
+  static Hash keyOf(Hash address) {
     return Family.ESTATE.key(address.hashed());
   }
 }

@@ -36,7 +36,7 @@ final class Handovers {
   private final Consumer<Leg> legs;
 
   /** Where it has put rehomed stacks, or has taken them from. */
-  private final Map<Place, List<Stack>> changed = LinkedHashMap.newLinkedHashMap(0);
+  private Map<Place, List<Stack>> changed = Map.of();
 
   Handovers(ServiceCut cut, Hash deployment, Consumer<Leg> legs) {
     this.cut = cut;
@@ -76,14 +76,10 @@ final class Handovers {
 
   /** A value's stacks are about to be emptied into a place. */
   void store(Value value, Hash service, byte[] key) {
-    List<Stack> stacks = new ArrayList<>(0);
-    value.forEachStack(stacks::add);
-    for (int i = 0; i < stacks.size(); i++) {
-      if (stacks.get(i).isRehomed()) {
-        stacks.replaceAll(Stack::copy);
-        changed.put(new Place(service, Bytes.wrap(key)), stacks);
-        return;
-      }
+    if (value.hasRehomedStack()) {
+      List<Stack> copies = new ArrayList<>(1);
+      value.forEachStack(stack -> copies.add(stack.copy()));
+      change(new Place(service, Bytes.wrap(key)), copies);
     }
   }
 
@@ -97,7 +93,7 @@ final class Handovers {
     Place place = new Place(service, Bytes.wrap(key));
     List<Stack> left = changed.containsKey(place) ? changed.get(place) : reopen(place);
     if (left != null) {
-      changed.put(place, List.of());
+      change(place, List.of());
       Iterator<Stack> copies = left.iterator();
       if (copies.hasNext()) {
         value.forEachStack(stack -> stack.setGivers(copies.next().givers()));
@@ -106,11 +102,14 @@ final class Handovers {
   }
 
   void rollBack() {
-    changed.clear();
+    changed = Map.of();
   }
 
   /** What stays stored has been rehomed, unless another turn of the same receipt takes it up. */
   void settle(boolean mayGoOn) {
+    if (changed.isEmpty()) {
+      return;
+    }
     changed.forEach(
         (place, stacks) -> {
           stacks.forEach(this::useUp);
@@ -118,6 +117,11 @@ final class Handovers {
             cut.leftByTurns.put(place, new Left(deployment, stacks));
           }
         });
+  }
+
+  private void change(Place place, List<Stack> stacks) {
+    changed = changed.isEmpty() ? new LinkedHashMap<>() : changed;
+    changed.put(place, stacks);
   }
 
   private @Nullable List<Stack> reopen(Place place) {

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +12,6 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.RecordSource;
-import tollgate.runtime.Movement.Hold;
 import tollgate.runtime.storage.Family;
 
 /**
@@ -32,26 +30,13 @@ final class HoldJournal {
   private static final int FEW = 64;
 
   /** The record of one cut: the groups that it let go, and its changes to the others. */
-  private record Turnover(long number, long groupsLetGo, List<Hold> kept) {
+  private record Turnover(long number, long groupsLetGo, Holds kept) {
     static Turnover read(Decoder in) {
-      return new Turnover(
-          in.nat(),
-          in.fixed64(),
-          in.list(in.remaining(), _ -> new Hold(in.hash(), in.signed(), in.hash(), in.bool())));
+      return new Turnover(in.nat(), in.fixed64(), Holds.read(in));
     }
 
     byte[] toBytes() {
-      return Encoder.bytesOf(
-          out ->
-              out.nat(number)
-                  .fixed64(groupsLetGo)
-                  .list(
-                      kept,
-                      (it, _) ->
-                          out.hash(it.purse())
-                              .signed(it.tokens())
-                              .hash(it.service())
-                              .bool(it.isDeposit())));
+      return Encoder.bytesOf(out -> kept.write(out.nat(number).fixed64(groupsLetGo)));
     }
   }
 
@@ -71,7 +56,7 @@ final class HoldJournal {
   }
 
   void forEachOf(Hash purse, Consumer<Hold> action) {
-    groups[groupOf(purse)].forEachOf(purse, action);
+    groups[groupOf(purse.w3())].forEachOf(purse, action);
   }
 
   /**
@@ -79,24 +64,24 @@ final class HoldJournal {
    *
    * @param letGo is given each change that leaves the journal, or never enters it
    */
-  List<Outcome.Change> turnOver(List<Hold> fresh, Consumer<Hold> letGo) {
+  List<Outcome.Change> turnOver(Holds fresh, Consumer<Hold> letGo) {
     long going = groupsToLetGo(fresh);
     for (int group = 0; group < GROUPS; group++) {
       if (has(going, group)) {
         groups[group].forEach(letGo);
       }
     }
-    List<Hold> kept = new ArrayList<>(fresh.size());
-    for (Hold change : fresh) {
-      if (has(going, groupOf(change.purse()))) {
-        letGo.accept(change);
+    Holds kept = new Holds(fresh.size());
+    for (int i = 0; i < fresh.size(); i++) {
+      if (has(going, groupOf(fresh.purseWordAt(i)))) {
+        letGo.accept(fresh.get(i));
       } else {
-        kept.add(change);
+        kept.addFrom(fresh, i);
       }
     }
     Turnover turnover = new Turnover(next, going, kept);
     apply(turnover);
-    if (!Arrays.stream(groups).allMatch(Holds::isEmpty)) {
+    if (!kept.isEmpty() || !Arrays.stream(groups).allMatch(Holds::isEmpty)) {
       return List.of(Outcome.Change.of(keyOf(turnover.number()), turnover.toBytes()));
     }
     next = 0;
@@ -105,7 +90,7 @@ final class HoldJournal {
         .toList();
   }
 
-  private long groupsToLetGo(List<Hold> fresh) {
+  private long groupsToLetGo(Holds fresh) {
     int largest = 0;
     for (int group = 1; group < GROUPS; group++) {
       largest = groups[group].size() > groups[largest].size() ? group : largest;
@@ -113,7 +98,7 @@ final class HoldJournal {
     long going =
         1L << (next % GROUPS) | (groups[largest].size() > GROUP_CHANGES_MAX ? 1L << largest : 0);
     for (int i = 0; fresh.size() < FEW && i < fresh.size(); i++) {
-      int group = groupOf(fresh.get(i).purse());
+      int group = groupOf(fresh.purseWordAt(i));
       going |= groups[group].size() < FEW ? 1L << group : 0;
     }
     return going;
@@ -126,12 +111,15 @@ final class HoldJournal {
         groups[group] = new Holds(Math.min(groups[group].size() * 5 / 4, GROUP_CHANGES_MAX));
       }
     }
-    turnover.kept().forEach(change -> groups[groupOf(change.purse())].add(change));
+    Holds kept = turnover.kept();
+    for (int i = 0; i < kept.size(); i++) {
+      groups[groupOf(kept.purseWordAt(i))].addFrom(kept, i);
+    }
     next = turnover.number() + 1;
   }
 
-  private static int groupOf(Hash purse) {
-    return (int) purse.w3() & (GROUPS - 1);
+  private static int groupOf(long lastWordOfPurse) {
+    return (int) lastWordOfPurse & (GROUPS - 1);
   }
 
   private static boolean has(long bits, int bit) {

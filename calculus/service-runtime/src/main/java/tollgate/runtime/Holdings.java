@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import tollgate.codec.Invariant;
 import tollgate.machine.Holding;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.RecordSource;
-import tollgate.runtime.Movement.Hold;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.storage.Records;
@@ -40,6 +40,20 @@ final class Holdings {
 
     byte[] key() {
       return new Encoder(Hash.BYTES + 1).hash(service).bool(isDeposit).toArray();
+    }
+
+    // A record's own two go through method handles.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Place it
+          && isDeposit == it.isDeposit
+          && purse.equals(it.purse)
+          && service.equals(it.service);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * purse.hashCode() + service.hashCode() + (isDeposit ? 1 : 0);
     }
 
     /** It has an order so that chosen collisions cannot slow a hash map. */
@@ -91,18 +105,27 @@ final class Holdings {
     if (fresh.isEmpty()) {
       return List.of();
     }
-    Map<Place, Long> sums = LinkedHashMap.newLinkedHashMap(fresh.size());
+    Map<Place, long[]> sums = LinkedHashMap.newLinkedHashMap(fresh.size());
     List<Outcome.Change> changes =
-        journal.turnOver(fresh, change -> sums.merge(Place.of(change), change.tokens(), Long::sum));
+        journal.turnOver(
+            fresh,
+            change ->
+                sums.computeIfAbsent(Place.of(change), _ -> new long[1])[0] += change.tokens());
     fresh = new Holds(fresh.size() * 5 / 4);
-    sums.values().removeIf(sum -> sum == 0);
-    List<Hash> roots = sums.keySet().stream().map(place -> rootOf(place.purse())).toList();
+    List<Map.Entry<Place, long[]>> left = new ArrayList<>();
+    List<Hash> roots = new ArrayList<>();
+    for (Map.Entry<Place, long[]> sum : sums.entrySet()) {
+      if (sum.getValue()[0] != 0) {
+        left.add(sum);
+        roots.add(rootOf(sum.getKey().purse()));
+      }
+    }
     records.prefetch(roots);
-    int at = 0;
-    for (Map.Entry<Place, Long> sum : sums.entrySet()) {
-      OrderedMap map = mapAt(roots.get(at++));
-      add(map, TOTAL_KEY, sum.getValue());
-      add(map, sum.getKey().key(), sum.getValue());
+    for (int at = 0; at < left.size(); at++) {
+      OrderedMap map = mapAt(roots.get(at));
+      long more = left.get(at).getValue()[0];
+      add(map, TOTAL_KEY, more);
+      add(map, left.get(at).getKey().key(), more);
     }
     return changes;
   }
@@ -122,7 +145,7 @@ final class Holdings {
     return new Holding(tokens, kind, service, Hash.ZERO, 0, 0);
   }
 
-  private static Hash rootOf(Hash purse) {
+  static Hash rootOf(Hash purse) {
     return Family.HOLDINGS.key(purse.hashed());
   }
 

@@ -4,9 +4,10 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.RandomAccess;
 import java.util.function.Consumer;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
-import tollgate.runtime.Movement.Hold;
 
 /** Changes in what is held, as flat words that refer to nothing. */
 final class Holds extends AbstractList<Hold> implements RandomAccess {
@@ -29,14 +30,43 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
 
   @Override
   public boolean add(Hold change) {
-    int at = WORDS * size++;
-    if (at == words.length) {
-      words = Arrays.copyOf(words, WORDS * (size * 3 / 2));
-    }
+    int at = takePlace();
     change.purse().write(words, at);
     change.service().write(words, at + 4);
     words[at + 8] = change.tokens() << 1 | (change.isDeposit() ? 1 : 0);
     return true;
+  }
+
+  /** Copies one of another's. */
+  void addFrom(Holds other, int index) {
+    int at = takePlace();
+    System.arraycopy(other.words, WORDS * index, words, at, WORDS);
+  }
+
+  /** The last word of a change's purse. */
+  long purseWordAt(int index) {
+    return words[WORDS * index + 3];
+  }
+
+  /** As a list of each one's purse, tokens, service and whether it is a deposit. */
+  void write(Encoder out) {
+    out.nat(size);
+    for (int at = 0; at < WORDS * size; at += WORDS) {
+      long last = words[at + 8];
+      out.hash(Hash.read(words, at))
+          .signed(last >> 1)
+          .hash(Hash.read(words, at + 4))
+          .bool((last & 1) != 0);
+    }
+  }
+
+  static Holds read(Decoder in) {
+    int count = in.count(in.remaining());
+    Holds holds = new Holds(0);
+    for (int i = 0; i < count; i++) {
+      holds.add(new Hold(in.hash(), in.signed(), in.hash(), in.bool()));
+    }
+    return holds;
   }
 
   @Override
@@ -66,5 +96,13 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
     for (int at = number < 0 ? 0 : lastOfPurse[number]; at > 0; at = previous[at - 1]) {
       action.accept(get(at - 1));
     }
+  }
+
+  private int takePlace() {
+    int at = WORDS * size++;
+    if (at == words.length) {
+      words = Arrays.copyOf(words, WORDS * (size * 3 / 2));
+    }
+    return at;
   }
 }

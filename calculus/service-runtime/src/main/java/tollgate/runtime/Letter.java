@@ -6,7 +6,8 @@ import tollgate.kernel.check.Instance;
 
 /**
  * A message from a service to a plain name. It becomes a deployment of its own in the same cut,
- * whose demand the call {@linkplain Movement.Forward forwards}: its fuel, its room and its stacks.
+ * whose demand the call {@linkplain Movement.Kind#FORWARD forwards}: its fuel, its room and its
+ * stacks.
  *
  * @param name an index into the sender's imports
  * @param instance of the plain program that sends it

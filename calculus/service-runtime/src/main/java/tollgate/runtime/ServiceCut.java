@@ -10,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class ServiceCut {
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
   private final HashIndex loaded = new HashIndex(16);
-  private final Set<Hash> programs = new HashSet<>();
+  private final HashIndex programs = new HashIndex(0);
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
   private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
   private final Map<Hash, Boolean> movingEnds = new HashMap<>();
@@ -97,6 +97,8 @@ public final class ServiceCut {
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
   private long recordTicks;
+  private final LongConsumer recordMeter = more -> recordTicks += more;
+  private final Consumer<Hash> programMeter = this::countUse;
   private long callSinceMs = Long.MAX_VALUE;
   private @Nullable TurnOrder order;
 
@@ -121,11 +123,13 @@ public final class ServiceCut {
   /** Makes room for so many calls at once. */
   public void expect(int calls) {
     touched.reserve(3 * calls);
+    moved = Arrays.copyOf(moved, Math.max(moved.length, 3 * calls));
     loaded.reserve(calls);
   }
 
   /** Fires timers and ends services until none is due, or the cut has so many ticks. */
   public List<Result> runDue(long ticksMax, long previousMs) {
+    services.records.unmetered(() -> TurnLookahead.read(services, timeMs, world));
     startMeter();
     if (has(Clock.KEEPS_ORDER)) {
       order = new TurnOrder(this, world, ticksMax / 2);
@@ -153,15 +157,11 @@ public final class ServiceCut {
     for (Hash id = agenda.dueAt(timeMs, lightest, heaviest);
         id != null && ticks() < ticksMax && !hasFullReceipt;
         id = agenda.dueAt(timeMs, lightest, heaviest)) {
-      Optional<KeptLabel> label =
-          has(KeptLabel.OUTLASTS_AN_EARLY_END)
-              ? KeptLabel.find(services.records, id)
-              : Optional.empty();
-      if (label.isPresent()) {
-        label.get().free(this).ifPresent(results::add);
+      Deployed service = services.catalog.find(id);
+      if (service == null) {
+        KeptLabel.find(services.records, id).orElseThrow().free(this).ifPresent(results::add);
         continue;
       }
-      Deployed service = Objects.requireNonNull(services.catalog.find(id));
       if (order == null && (isAwaited(service) || mustWaitToSend(service))) {
         putOff(service);
         continue;
@@ -333,15 +333,28 @@ public final class ServiceCut {
     return number < 0 ? 0 : moved[number];
   }
 
-  /** The purses that were debited or whose held tokens changed, and that have gained nothing. */
-  public List<Hash> pursesThatMayBeEmpty() {
-    List<Hash> purses = new ArrayList<>(touched.size());
+  /**
+   * The purses that were debited or whose held tokens changed, and that are left with no balance.
+   *
+   * @param balancesOf gives some purses' balances before the cut
+   */
+  public List<Hash> drainedPurses(Function<List<Hash>, long[]> balancesOf) {
+    List<Hash> lowered = new ArrayList<>(touched.size());
+    long[] changes = new long[touched.size()];
     for (int number = 0; number < touched.size(); number++) {
       if (moved[number] <= 0) {
-        purses.add(touched.get(number));
+        changes[lowered.size()] = moved[number];
+        lowered.add(touched.get(number));
       }
     }
-    return purses;
+    long[] before = balancesOf.apply(lowered);
+    List<Hash> drained = new ArrayList<>();
+    for (int i = 0; i < before.length; i++) {
+      if (before[i] + changes[i] <= 0) {
+        drained.add(lowered.get(i));
+      }
+    }
+    return drained;
   }
 
   /** Their deposits have left the services' accounts, and are for the ledger to keep. */
@@ -515,9 +528,8 @@ public final class ServiceCut {
   /** What the merge reads before this has its own ration. */
   private void startMeter() {
     if (has(METERS_STORAGE)) {
-      services.records.startMeter(more -> recordTicks += more);
-      services.programs.meterWith(
-          program -> ticks += programs.add(program) ? services.programs.loadTicks(program) : 0);
+      services.records.startMeter(recordMeter);
+      services.programs.meterWith(programMeter);
     }
   }
 
@@ -537,14 +549,23 @@ public final class ServiceCut {
 
   /** Counts what loading a service would take, if the cut has yet to meet the like. */
   void countLoad(Deployed service) {
-    if (loaded.has(service.id())) {
+    int known = loaded.size();
+    if (loaded.number(service.id()) < known) {
       return;
     }
-    loaded.number(service.id());
     ticks += SERVICE_TICKS + service.intent().length();
-    if (programs.add(service.program().hash())) {
+    if (isFirstUse(service.program().hash())) {
       ticks += Cost.ofLoadingProgram(service.program().bytes().length);
     }
+  }
+
+  private void countUse(Hash program) {
+    ticks += isFirstUse(program) ? services.programs.loadTicks(program) : 0;
+  }
+
+  private boolean isFirstUse(Hash program) {
+    int known = programs.size();
+    return programs.number(program) == known;
   }
 
   /** Enters one of a finished transaction's movements. */
@@ -552,25 +573,28 @@ public final class ServiceCut {
     Hash purse = movement.purse();
     int known = touched.size();
     int number = touched.number(purse);
-    ticks +=
-        (number == known ? PURSE_TICKS : 0) + (movement instanceof Movement.Hold ? HOLD_TICKS : 0);
+    ticks += (number == known ? PURSE_TICKS : 0) + (movement.isHold() ? HOLD_TICKS : 0);
     if (number == moved.length) {
       moved = Arrays.copyOf(moved, 2 * number);
     }
-    switch (movement) {
-      case Movement.Credit credit -> moved[number] += credit.tokens();
-      case Movement.Forward forward -> moved[number] += forward.tokens();
-      case Movement.Debit debit -> {
-        moved[number] -= debit.tokens();
-        if (debit.isCollected()) {
-          collected.add(purse);
-          hasFullReceipt |=
-              collections.merge(deployment, 1, Integer::sum) > Accounts.COLLECTIONS_MAX;
-        }
+    long tokens = movement.tokens();
+    switch (movement.kind()) {
+      case CREDIT, FORWARD -> moved[number] += tokens;
+      case DEBIT -> moved[number] -= tokens;
+      case COLLECTION -> {
+        moved[number] -= tokens;
+        collected.add(purse);
+        hasFullReceipt |= collections.merge(deployment, 1, Integer::sum) > Accounts.COLLECTIONS_MAX;
       }
-      case Movement.Hold hold -> services.holdings.add(hold);
-      case Movement.Open open ->
-          opened.put(purse, new Elsewhere.OpenedPurse(purse, deployment, payer, open.tokens()));
+      case HOLD, HOLD_DEPOSIT ->
+          services.holdings.add(
+              new Hold(
+                  purse,
+                  tokens,
+                  movement.service(),
+                  movement.kind() == Movement.Kind.HOLD_DEPOSIT));
+      case OPENING ->
+          opened.put(purse, new Elsewhere.OpenedPurse(purse, deployment, payer, tokens));
     }
   }
 

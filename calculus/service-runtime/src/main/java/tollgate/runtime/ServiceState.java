@@ -59,7 +59,7 @@ final class ServiceState {
   private final @Nullable Cell[] cells;
 
   /** By the key of each removed row. They go home at the commit, unless the row is put back. */
-  private final Map<Bytes, FreedDeposit> freed = new TreeMap<>();
+  private @Nullable Map<Bytes, FreedDeposit> freed;
 
   // The row that was read last, since it is often written next.
   private byte @Nullable [] lastKey;
@@ -105,6 +105,7 @@ final class ServiceState {
   Value take(Service.Table table, byte[] key, Layout.Row row) {
     map.remove(key);
     lastKey = null;
+    freed = freed == null ? new TreeMap<>() : freed;
     freed.put(Bytes.wrap(key), FreedDeposit.of(row, table));
     return accounts.release(row.value(), deployed.id(), key);
   }
@@ -112,7 +113,10 @@ final class ServiceState {
   /** The stacks of a row that was there go home. */
   void put(Service.Table table, byte[] key, Value value, Scope scope) {
     Layout.Row old = row(key);
-    FreedDeposit held = old == null ? freed.remove(Bytes.wrap(key)) : FreedDeposit.of(old, table);
+    FreedDeposit held =
+        old != null
+            ? FreedDeposit.of(old, table)
+            : freed == null ? null : freed.remove(Bytes.wrap(key));
     if (old != null) {
       transaction.cut.count(accounts.release(old.value(), deployed.id(), key).size());
     }
@@ -219,8 +223,14 @@ final class ServiceState {
         accounts.handovers.store(cell.value, deployed.id(), Layout.cellKey(i));
       }
     }
-    freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
-    movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, encodeEnd(end)));
+    if (freed != null) {
+      for (FreedDeposit it : freed.values()) {
+        accounts.refund(it.depositor(), 0, it.units(), deployed.id());
+      }
+    }
+    if (movedEndMs.isPresent()) {
+      map.put(Layout.END_KEY, encodeEnd(movedEndMs.getAsLong()));
+    }
     if (isToRefile || movedEndMs.isPresent()) {
       transaction.cut.file(deployed);
     }

@@ -1,11 +1,11 @@
 package tollgate.runtime;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -153,6 +153,16 @@ public final class Services {
     catalog.prefetch(labelKeys, ids);
   }
 
+  /** A hint that {@link #isTaken} will be asked of these. */
+  public void prefetchLabels(List<Hash> labelKeys) {
+    List<Hash> keys = new ArrayList<>(2 * labelKeys.size());
+    for (Hash label : labelKeys) {
+      keys.add(Family.LABEL.key(label));
+      keys.add(Family.KEPT_LABEL.key(label));
+    }
+    records.prefetch(keys);
+  }
+
   public Deployed find(Listing listing) {
     return Objects.requireNonNull(catalog.find(listing.id()), "a listed service is stored");
   }
@@ -205,7 +215,9 @@ public final class Services {
 
   /** When the earliest timer or end is due, or an estate has something to settle. */
   public OptionalLong nextDueMs() {
-    return LongStream.concat(agenda.nextMs().stream(), estates.nextMs().stream()).min();
+    OptionalLong turnMs = agenda.nextMs();
+    OptionalLong estateMs = estates.nextMs();
+    return estateMs.orElse(Long.MAX_VALUE) < turnMs.orElse(Long.MAX_VALUE) ? estateMs : turnMs;
   }
 
   /** The tokens in services whose home is a purse. */

@@ -1,11 +1,10 @@
 package tollgate.runtime;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.service.Cost;
@@ -90,22 +89,28 @@ final class Turn {
     cut.count(Prices.rowTicks(0));
     cut.countLoad(service);
     // It pays those that it names as it leaves, on its own deposit.
-    return namedAssets().anyMatch(asset::equals) ? Optional.empty() : estate.settle(cut, asset);
+    return namedAssets().contains(asset) ? Optional.empty() : estate.settle(cut, asset);
   }
 
   private boolean isBeingPaid() {
     return cut.hasTouched(charter.address())
-        || namedAssets().anyMatch(asset -> cut.assets.hasPaid(asset, charter.address()))
+        || namedAssets().stream().anyMatch(asset -> cut.assets.hasPaid(asset, charter.address()))
         || cut.paidAssetsByTurns.contains(charter.address());
   }
 
   /** Those among its arguments. Its own deposit covers its heir's accounts of these. */
-  private Stream<Hash> namedAssets() {
+  private List<Hash> namedAssets() {
     List<Type> parameters = Scope.directOf(service.program()).parameters();
-    return IntStream.range(0, parameters.size())
-        .filter(i -> parameters.get(i).kind() == Type.Kind.ASSET)
-        .mapToObj(i -> Objects.requireNonNull(Scope.addressOf(charter.bindings().inputs().get(i))))
-        .filter(asset -> !asset.equals(Stack.TOKEN));
+    List<Hash> assets = new ArrayList<>(0);
+    for (int i = 0; i < parameters.size(); i++) {
+      if (parameters.get(i).kind() == Type.Kind.ASSET) {
+        Hash asset = Objects.requireNonNull(Scope.addressOf(charter.bindings().inputs().get(i)));
+        if (!asset.equals(Stack.TOKEN)) {
+          assets.add(asset);
+        }
+      }
+    }
+    return assets;
   }
 
   private Optional<Result> runCode() {

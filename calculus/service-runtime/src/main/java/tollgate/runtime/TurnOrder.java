@@ -182,7 +182,11 @@ final class TurnOrder {
   }
 
   private long awaitedMs(Due turn) {
-    return turn.lines().stream().mapToLong(world::awaitedSinceMs).min().orElseThrow();
+    long sinceMs = Long.MAX_VALUE;
+    for (Hash line : turn.lines()) {
+      sinceMs = Math.min(sinceMs, world.awaitedSinceMs(line));
+    }
+    return sinceMs;
   }
 
   private long timeOf(Due turn) {

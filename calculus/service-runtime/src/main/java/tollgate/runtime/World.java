@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -19,6 +20,11 @@ public interface World {
   default long heldByPlainContracts(Hash home) {
     return 0;
   }
+
+  /**
+   * A hint that what these services have and are owed will be asked for, and their heirs' purses.
+   */
+  default void prefetch(List<Hash> addresses, List<Hash> heirs) {}
 
   /** Whether a plain contract is published under a label. */
   default boolean hasLabel(Hash publisher, String label) {

@@ -15,7 +15,7 @@ class HoldsTest {
     long[] found = {0};
     for (int i = 0; i < 1_000_000; i++) {
       Hash purse = Hash.ofText("purse " + i);
-      holds.add(new Movement.Hold(purse, 1, Hash.ZERO, false));
+      holds.add(new Hold(purse, 1, Hash.ZERO, false));
       holds.forEachOf(purse, it -> found[0] += it.tokens());
     }
     assertThat(found[0]).isEqualTo(1_000_000);

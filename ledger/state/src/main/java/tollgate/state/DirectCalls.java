@@ -119,6 +119,14 @@ final class DirectCalls implements Elsewhere {
     }
 
     @Override
+    public void prefetch(List<Hash> addresses, List<Hash> heirs) {
+      List<Hash> purses = new ArrayList<>(addresses);
+      purses.addAll(heirs);
+      balances.prefetch(purses);
+      books.machine().prefetchHeld(addresses);
+    }
+
+    @Override
     public long heldByPlainContracts(Hash home) {
       return books.machine().held(home);
     }
@@ -462,15 +470,7 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public Collection<Hash> drainedPurses() {
-    List<Hash> lowered = cut.pursesThatMayBeEmpty();
-    long[] before = balances.of(lowered);
-    List<Hash> drained = new ArrayList<>();
-    for (int i = 0; i < before.length; i++) {
-      if (before[i] + moved(lowered.get(i)) <= 0) {
-        drained.add(lowered.get(i));
-      }
-    }
-    return drained;
+    return cut.drainedPurses(balances::of);
   }
 
   @Override

@@ -251,18 +251,14 @@ final class Entries {
   /** A run reads each label that it publishes, to see that it is free. Those reads overlap too. */
   private void prefetchLabels() {
     List<Wanted> names = new ArrayList<>();
-    List<Wanted> services = new ArrayList<>();
+
     for (int at = 0; at < published.length; at++) {
       Wanted[] own = published[at];
       if (own != null) {
         Collections.addAll(names, own);
-        if (direct[at] != null) {
-          services.add(names.getLast());
-        }
       }
     }
-    pricing.imports().prefetch(names);
-    pricing.imports().prefetchServices(services);
+    pricing.imports().prefetchNew(names);
   }
 
   private static Wanted[] publishedBy(Call call) {

@@ -87,6 +87,14 @@ final class Imports {
     machine.prefetch(unread);
   }
 
+  /** The same for names that are to be published, each of which must be free in both engines. */
+  void prefetchNew(List<Wanted> names) {
+    prefetch(names);
+    List<Hash> labelKeys = names.stream().map(Wanted::key).toList();
+    machine.prefetchKept(labelKeys);
+    services.prefetchLabels(labelKeys);
+  }
+
   /** The same for the services that direct calls import. */
   void prefetchServices(List<Wanted> wanted) {
     List<Hash> unread = new ArrayList<>(wanted.size());

@@ -60,7 +60,10 @@ public final class Agenda {
   }
 
   private static final Comparator<Run> BY_RANK =
-      Comparator.comparingLong(Run::rank).thenComparingLong(Run::serial);
+      (a, b) ->
+          a.rank() != b.rank()
+              ? Long.compare(a.rank(), b.rank())
+              : Long.compare(a.serial(), b.serial());
   private static final Comparator<Run> BY_TURN =
       Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial);
 
@@ -103,7 +106,7 @@ public final class Agenda {
 
   /** The run that accepting a deployment started, unless it has ended. */
   public @Nullable Run firstRun(Hash deployment) {
-    Run run = firstRuns.get(deployment);
+    Run run = firstRuns.isEmpty() ? null : firstRuns.get(deployment);
     long serial = run == null ? shelved.firstRunOf(deployment) : Term.NO_RUN;
     return serial == Term.NO_RUN ? run : run(serial);
   }

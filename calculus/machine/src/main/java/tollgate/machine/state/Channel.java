@@ -12,6 +12,7 @@ import tollgate.kernel.Shape;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.TableKey.Part;
+import tollgate.machine.value.Keyed;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
@@ -98,7 +99,17 @@ public final class Channel {
     if (value instanceof Value.Int(long number) && number << 2 >> 2 == number) {
       return number << 2 | 2;
     }
-    Encoder out = new Encoder().tag(value.kind());
+    if (value instanceof Keyed known) {
+      if (known.keyNumber() == 0) {
+        known.rememberKeyNumber(hashedNumber(value));
+      }
+      return known.keyNumber();
+    }
+    return hashedNumber(value);
+  }
+
+  private static long hashedNumber(Value value) {
+    Encoder out = new Encoder(48).tag(value.kind());
     switch (value) {
       case Value.Int number -> out.fixed64(number.value());
       case Value.Text text -> out.text(text.value());
@@ -151,7 +162,9 @@ public final class Channel {
   private <T extends Term> @Nullable T oldest(
       Class<T> kind, int side, long[] numbers, long fromSerial, Predicate<T> test) {
     Table.@Nullable Entry[] next = new Table.Entry[numbers.length];
-    Arrays.setAll(next, i -> first(side, numbers[i], fromSerial));
+    for (int i = 0; i < next.length; i++) {
+      next[i] = first(side, numbers[i], fromSerial);
+    }
     while (true) {
       Table.Entry oldest = null;
       int from = 0;

@@ -1,5 +1,6 @@
 package tollgate.machine.state;
 
+import java.util.List;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -115,10 +116,10 @@ public final class Cost {
     return bytes;
   }
 
-  private static long bytesOfAll(Iterable<? extends Term> terms) {
+  private static long bytesOfAll(List<? extends Term> terms) {
     long bytes = 0;
-    for (Term term : terms) {
-      bytes += bytesOf(term);
+    for (int i = 0; i < terms.size(); i++) {
+      bytes += bytesOf(terms.get(i));
     }
     return bytes;
   }

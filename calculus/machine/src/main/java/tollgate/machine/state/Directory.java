@@ -124,6 +124,13 @@ public final class Directory {
     pager.prefetch(keys);
   }
 
+  /** Reads together what says whether some labels have retired. */
+  public void prefetchKept(List<Hash> labelKeys) {
+    List<Hash> keys = new ArrayList<>(labelKeys.size());
+    labelKeys.forEach(label -> keys.add(Family.KEPT_LABEL.key(label)));
+    pager.prefetch(keys);
+  }
+
   void file(Term.Published term, boolean isAdded) {
     Author owner = term.name().owner();
     ProgramSize program = ProgramSize.of(owner.code().program());

@@ -2,13 +2,12 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.machine.state.Records.Family;
 import tollgate.machine.state.TableKey.Part;
 
@@ -135,17 +134,29 @@ public final class Held {
     return entryOf(purse).tokens;
   }
 
-  /** Adds to each purse's total. Call it once, when the cut's terms are committed. */
-  public void change(Map<Hash, Long> changes, long timeMs) {
-    Map<Hash, Entry> changed = HashMap.newHashMap(changes.size());
-    changes.forEach(
-        (purse, tokens) -> {
-          Entry change = journal.toChange(purse);
-          change.tokens += tokens;
-          changed.put(purse, change);
-        });
+  public void prefetch(List<Hash> purses) {
+    List<Hash> keys = new ArrayList<>(purses.size());
+    purses.forEach(purse -> keys.add(Family.PURSE.key(purse)));
+    pager.prefetch(keys);
+  }
+
+  /**
+   * Adds to each purse's total. Call it once, when the cut's terms are committed.
+   *
+   * @param tokens by each purse's number
+   */
+  public void change(HashIndex purses, long[] tokens, long timeMs) {
+    @Nullable Entry[] changed = new Entry[purses.size()];
+    for (int number = 0; number < changed.length; number++) {
+      if (tokens[number] != 0) {
+        Entry change = journal.toChange(purses.get(number));
+        change.tokens += tokens[number];
+        changed[number] = change;
+      }
+    }
     for (Sightings.Sighting seen : pager.sightings().take()) {
-      Entry change = changed.get(seen.purse());
+      int number = purses.find(seen.purse());
+      Entry change = number < 0 ? null : changed[number];
       if (change != null) {
         change.see(seen.table(), seen.tokens());
       }

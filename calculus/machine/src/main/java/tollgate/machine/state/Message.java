@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
+import tollgate.machine.value.Weight;
 
 /**
  * A message, with its fields and its toll.
@@ -43,6 +44,16 @@ public record Message(
   /** What a channel files it under. */
   public Channel.Key key() {
     return values.isEmpty() ? Channel.NO_KEY : new Channel.Key(values.get(0));
+  }
+
+  @Override
+  public long units() {
+    return Weight.unitsOfTerm(values, fuel, 1);
+  }
+
+  @Override
+  public long tokens() {
+    return fuel.tokens() + values.tokens();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -39,7 +40,9 @@ public final class Migration {
     Map<Hash, Long> held = new TreeMap<>();
     old.terms().forEach(term -> term.stacks().forEach(stack -> count(stack, held)));
     count(old.reserved(), held);
-    state.held().change(held, 0);
+    HashIndex purses = new HashIndex(held.size());
+    held.keySet().forEach(purses::number);
+    state.held().change(purses, held.values().stream().mapToLong(it -> it).toArray(), 0);
     // Nothing was paid for what rules 3 kept. Callers pay as they rewrite it.
     long units = old.terms().stream().mapToLong(Term::units).sum();
     Counters was = old.counters();

@@ -45,6 +45,11 @@ final class Page {
 
   private int size;
 
+  /**
+   * A bit for each part that it has had an entry of. Most questions are about one that it lacks.
+   */
+  private int parts;
+
   Page(Hash key) {
     this.key = key;
   }
@@ -57,9 +62,12 @@ final class Page {
     return TableKey.of(keys, WORDS * slots[at]);
   }
 
-  /** One of the {@linkplain TableKey#WORDS words} of an entry's key. */
-  long wordAt(int at, int word) {
-    return keys[WORDS * slots[at] + word];
+  /** Replaces the words of a key by an entry's, and notes by how much each has grown. */
+  void stepTo(int at, long[] words, long[] steps) {
+    for (int word = 0, from = WORDS * slots[at]; word < WORDS; word++) {
+      steps[word] = keys[from + word] - words[word];
+      words[word] = keys[from + word];
+    }
   }
 
   /** Whether there is such an entry, with a key's part and first so many numbers. */
@@ -75,6 +83,11 @@ final class Page {
     values[slots[at]] = value;
   }
 
+  /** False if it surely has no entry of a key's part. */
+  boolean mayHavePartOf(TableKey key) {
+    return (parts & 1 << key.part().ordinal()) != 0;
+  }
+
   /** As {@link Collections#binarySearch} answers. */
   int find(TableKey sought) {
     return search(sought, 0);
@@ -88,12 +101,16 @@ final class Page {
   void insert(int at, TableKey entryKey, Object value) {
     int slot = takeSlot(at, value);
     entryKey.writeTo(keys, WORDS * slot);
+    parts |= 1 << entryKey.part().ordinal();
   }
 
   /** Adds a last entry, whose key is some words. */
   void append(long[] words, int from, Object value) {
     int slot = takeSlot(size, value);
-    System.arraycopy(words, from, keys, WORDS * slot, WORDS);
+    for (int word = 0; word < WORDS; word++) {
+      keys[WORDS * slot + word] = words[from + word];
+    }
+    parts |= 1 << words[from];
   }
 
   Object removeAt(int at) {
@@ -159,9 +176,11 @@ final class Page {
   private int search(TableKey sought, int from) {
     int low = from;
     int high = size - 1;
+    long part = sought.part().ordinal();
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int sign = sought.compareTo(keys, WORDS * slots[middle]);
+      int at = WORDS * slots[middle];
+      int sign = part == keys[at] ? sought.compareNumbers(keys, at) : (int) (part - keys[at]);
       if (sign == 0) {
         return middle;
       }

@@ -35,8 +35,8 @@ final class PageRecord {
     Long number = 0L;
     for (int at = 0; at < size; at++) {
       int head = in.u8();
-      for (int word = 0; word < words.length; word++) {
-        words[word] += (head & 1 << word) == 0 ? 0 : in.signed();
+      for (int left = head & ((1 << TableKey.WORDS) - 1); left != 0; left &= left - 1) {
+        words[Integer.numberOfTrailingZeros(left)] += in.signed();
       }
       int form = head >>> words.length;
       number = form == NUMBER ? plus(number, in.signed()) : number;
@@ -70,17 +70,19 @@ final class PageRecord {
     Encoder out = RecordType.PAGE.begin(scratch.reset(), references.keySet());
     out.bool(page.isLeaf).nat(page.size());
     long[] words = new long[TableKey.WORDS];
+    long[] steps = new long[TableKey.WORDS];
     long last = 0;
     for (int at = 0; at < page.size(); at++) {
+      page.stepTo(at, words, steps);
       Object value = page.valueAt(at);
       if (value instanceof Stored stored) {
-        writeKey(page, at, TERM, words, out);
+        writeKey(steps, TERM, out);
         writeTerm(Objects.requireNonNull(stored.encoded()), references, out);
       } else if (value instanceof Held.Entry held) {
-        writeKey(page, at, HELD, words, out);
+        writeKey(steps, HELD, out);
         held.write(out);
       } else {
-        writeKey(page, at, NUMBER, words, out);
+        writeKey(steps, NUMBER, out);
         long number = value instanceof Page child ? child.key.w3() : (Long) value;
         out.signed(number - last);
         last = number;
@@ -111,17 +113,14 @@ final class PageRecord {
     return new Stored.Encoded(record, in.position() - length, length, references, weight);
   }
 
-  private static void writeKey(Page page, int at, int form, long[] before, Encoder out) {
-    int head = form << before.length;
-    for (int word = 0; word < before.length; word++) {
-      head |= page.wordAt(at, word) == before[word] ? 0 : 1 << word;
+  private static void writeKey(long[] steps, int form, Encoder out) {
+    int changed = 0;
+    for (int word = 0; word < TableKey.WORDS; word++) {
+      changed |= steps[word] == 0 ? 0 : 1 << word;
     }
-    out.u8(head);
-    for (int word = 0; word < before.length; word++) {
-      if ((head & 1 << word) != 0) {
-        out.signed(page.wordAt(at, word) - before[word]);
-        before[word] = page.wordAt(at, word);
-      }
+    out.u8(form << TableKey.WORDS | changed);
+    for (int left = changed; left != 0; left &= left - 1) {
+      out.signed(steps[Integer.numberOfTrailingZeros(left)]);
     }
   }
 

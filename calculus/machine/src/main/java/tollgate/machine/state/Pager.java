@@ -78,6 +78,10 @@ final class Pager {
   private Map<Hash, Table> namedTables = new HashMap<>();
   private List<Table> changed = new ArrayList<>();
   private List<Page> deleted = new ArrayList<>();
+  // The table that was asked for last, which most often is the next as well.
+  private @Nullable Table last;
+  private long lastSerial;
+
   private boolean readsIndexOnly;
   private int pagesRead;
   private long ticksRead;
@@ -169,8 +173,12 @@ final class Pager {
   }
 
   Table table(long serial) {
-    Table table = tables.get(serial);
-    return table != null ? table : open(serial);
+    if (last == null || serial != lastSerial) {
+      Table table = tables.get(serial);
+      last = table != null ? table : open(serial);
+      lastSerial = serial;
+    }
+    return last;
   }
 
   /** A table by the key of its root, which may be other than a serial's. */
@@ -362,6 +370,7 @@ final class Pager {
   }
 
   private void release() {
+    last = null;
     tables = new SerialMap<>();
     namedTables = new HashMap<>();
     changed = new ArrayList<>();

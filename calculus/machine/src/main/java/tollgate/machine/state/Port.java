@@ -39,6 +39,22 @@ public record Port(Id id, @Nullable Name anchor, @Nullable OpenShape open) {
       };
     }
 
+    // A record's own two go through method handles.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Id it
+          && w3 == it.w3
+          && w2 == it.w2
+          && arity == it.arity
+          && w1 == it.w1
+          && w0 == it.w0;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * name().hashCode() + arity;
+    }
+
     public Hash name() {
       return new Hash(w0, w1, w2, w3);
     }

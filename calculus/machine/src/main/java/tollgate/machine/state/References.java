@@ -58,6 +58,7 @@ public final class References {
   private static final Rights[] RIGHTS = Rights.values();
   private static final int RIGHTS_BITS = 2;
   private static final int NAME_TICKS = 16;
+  private static final int RECENT_NAMES = 8;
 
   private final Pager pager;
   private final Terms terms;
@@ -202,9 +203,19 @@ public final class References {
     names.forEach(
         (name, rights) -> {
           file(name, keyOf(name, term.serial()), home | rights.ordinal(), isAdded);
-          changed.add(name);
+          noteChanged(name);
           freshMentions += isAdded && name.run() == term.run() ? 1 : 0;
         });
+  }
+
+  /** A term that is put back names what it named as it left, and sorting those takes long. */
+  private void noteChanged(Key name) {
+    for (int at = changed.size() - 1; at >= Math.max(0, changed.size() - RECENT_NAMES); at--) {
+      if (changed.get(at).compareTo(name) == 0) {
+        return;
+      }
+    }
+    changed.add(name);
   }
 
   private void file(Key name, TableKey key, long value, boolean isAdded) {

@@ -1,10 +1,11 @@
 package tollgate.machine.state;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +58,18 @@ public final class SerialMap<V> {
 
   /** A copy in order of serial, since the order of the slots differs between validators. */
   public List<V> values() {
-    return IntStream.range(0, values.length)
-        .filter(slot -> values[slot] != null)
-        .mapToLong(slot -> serials[slot])
-        .sorted()
-        .mapToObj(serial -> Objects.requireNonNull(get(serial)))
-        .toList();
+    long[] sorted = new long[size];
+    for (int slot = 0, at = 0; at < size; slot++) {
+      if (values[slot] != null) {
+        sorted[at++] = serials[slot];
+      }
+    }
+    Arrays.sort(sorted);
+    List<V> all = new ArrayList<>(size);
+    for (long serial : sorted) {
+      all.add(Objects.requireNonNull(get(serial)));
+    }
+    return all;
   }
 
   @SuppressWarnings("unchecked") // Only put stores a value.

@@ -34,7 +34,7 @@ final class Table {
 
   @Nullable Object get(TableKey key) {
     Page leaf = leafFor(key);
-    int at = leaf.find(key);
+    int at = leaf.mayHavePartOf(key) ? leaf.find(key) : -1;
     return at < 0 ? null : leaf.valueAt(at);
   }
 
@@ -173,6 +173,9 @@ final class Table {
   private @Nullable Entry first(Page page, TableKey from, int numbers) {
     pager.countVisit();
     if (page.isLeaf) {
+      if (numbers != TableKey.ANY_PART && !page.mayHavePartOf(from)) {
+        return null;
+      }
       int found = page.find(from);
       return entryAt(page, found >= 0 ? found : -found - 1, from, numbers);
     }

@@ -118,10 +118,8 @@ record TableKey(Part part, long a, long b, long c, long d) {
     return part.at(a, b, c, d + 1);
   }
 
-  int compareTo(long[] other, int at) {
-    if (part.ordinal() != other[at]) {
-      return part.ordinal() - (int) other[at];
-    }
+  /** With a key of the same part. */
+  int compareNumbers(long[] other, int at) {
     if (a != other[at + 1]) {
       return Long.compare(a, other[at + 1]);
     }

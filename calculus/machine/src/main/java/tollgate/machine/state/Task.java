@@ -131,6 +131,13 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
 
     /** The messages that it removed from their channels. */
     public List<Message> taken() {
+      int first = 0;
+      while (first < messages.size() && continuation.takes(first, messages.get(first))) {
+        first++;
+      }
+      if (first == messages.size()) {
+        return messages;
+      }
       List<Message> taken = new ArrayList<>(messages.size());
       for (int i = 0; i < messages.size(); i++) {
         if (continuation.takes(i, messages.get(i))) {

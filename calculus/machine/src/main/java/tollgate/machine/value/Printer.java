@@ -15,7 +15,9 @@ public final class Printer {
 
   private static final int INT_DIGITS_MAX = 19;
 
-  private final StringBuilder out = new StringBuilder();
+  private static final int USUAL_CHARS = 128;
+
+  private final StringBuilder out = new StringBuilder(USUAL_CHARS);
 
   private final boolean escapes;
 

@@ -85,6 +85,18 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
     return holdsCode;
   }
 
+  /** How many of its items are stacks with no tokens. */
+  final int emptyStacks() {
+    if (this instanceof Leaf leaf && leaf.items != null) {
+      return leaf.emptyStacks;
+    }
+    int count = 0;
+    for (Value item : this) {
+      count += item instanceof Stack stack && stack.tokens() == 0 ? 1 : 0;
+    }
+    return count;
+  }
+
   public final Value get(int index) {
     Rope node = this;
     int rest = index;
@@ -240,6 +252,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
   public static final class Leaf extends Rope {
     private final Value @Nullable [] items;
     private final @Nullable Supplier<Rope> whole;
+    private byte emptyStacks;
 
     private Leaf(Supplier<Rope> whole) {
       this.items = null;
@@ -262,6 +275,14 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
         } else if (item instanceof Name name) {
           weigh(name.depth(), name.bytes(), name.tokens(), name.footprint());
           noteCode(name.newestRun(), name.holdsCode());
+        } else if (item instanceof Value.Text text) {
+          weigh(text.depth(), text.bytes(), text.tokens(), text.footprint());
+        } else if (item instanceof Stack stack) {
+          weigh(stack.depth(), stack.bytes(), stack.tokens(), stack.footprint());
+          emptyStacks += (byte) (stack.tokens() == 0 ? 1 : 0);
+        } else if (item instanceof Value.Items list) {
+          weigh(list.depth(), list.bytes(), list.tokens(), list.footprint());
+          noteCode(list.newestRun(), list.holdsCode());
         } else {
           weigh(item.depth(), item.bytes(), item.tokens(), item.footprint());
           noteCode(item.newestRun(), item.holdsCode());

@@ -143,6 +143,9 @@ public final class Stack implements Value {
         || !last.owner.equals(next.owner)) {
       return new Stack(runs().concat(after.runs()));
     }
+    if (only != null && after.only != null) {
+      return new Stack(last.followedBy(next));
+    }
     Rope merged = after.runs().splice(0, 1, last.followedBy(next));
     return new Stack(runs().slice(0, runCount() - 1).concat(merged));
   }

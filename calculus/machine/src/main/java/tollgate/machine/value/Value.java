@@ -141,7 +141,7 @@ public sealed interface Value
   }
 
   /** Well-formed text: half a surrogate pair would not survive being stored as UTF-8. */
-  final class Text extends Shared implements Value {
+  final class Text extends Keyed implements Value {
     private final String value;
     private final int utf8Bytes;
 
@@ -193,7 +193,7 @@ public sealed interface Value
   }
 
   /** Bytes. It shares its array, which no one may change. */
-  final class Blob extends Shared implements Value {
+  final class Blob extends Keyed implements Value {
     private final byte[] array;
 
     public Blob(byte[] array) {

@@ -27,11 +27,15 @@ public final class Weight {
   private Weight() {}
 
   public static long of(Value value) {
-    return Math.max(value.bytes(), value.footprint() / FOOTPRINT_BYTES_PER_BYTE);
+    return of(value.bytes(), value.footprint());
   }
 
   public static long of(Rope values) {
-    return Math.max(values.bytes(), values.footprint() / FOOTPRINT_BYTES_PER_BYTE);
+    return of(values.bytes(), values.footprint());
+  }
+
+  private static long of(long bytes, long footprint) {
+    return Math.max(bytes, footprint / FOOTPRINT_BYTES_PER_BYTE);
   }
 
   /** Each deployment that stays counts its program, however many share it. */
@@ -43,10 +47,8 @@ public final class Weight {
    * An empty stack among the values counts as if it were filled, so that filling it costs nothing.
    */
   public static long unitsOfTerm(Rope values, Stack fuel, int ports) {
-    long bytes = TERM_BYTES + (long) PORT_BYTES * ports + of(values) + of(fuel);
-    for (Value value : values) {
-      bytes += value instanceof Stack stack && stack.tokens() == 0 ? TOKENS_BYTES : 0;
-    }
-    return Tariff.units(bytes);
+    long bytes =
+        TERM_BYTES + (long) PORT_BYTES * ports + of(values) + of(fuel.bytes(), fuel.footprint());
+    return Tariff.units(bytes + (long) TOKENS_BYTES * values.emptyStacks());
   }
 }

@@ -95,7 +95,8 @@ public final class AssetRecords {
     return new OrderedMap(records, listKey(purse));
   }
 
-  private static Hash listKey(Hash purse) {
+  /** The key of the list of a purse's assets. */
+  public static Hash listKey(Hash purse) {
     return Family.ASSETS_OF_PURSE.key(purse.hashed());
   }
 

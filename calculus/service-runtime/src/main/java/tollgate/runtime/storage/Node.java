@@ -24,6 +24,8 @@ record Node(byte[] bytes) {
 
   static final int BRANCH_BYTES_MAX = 4096;
 
+  private static final int FIRST_BYTES = 12;
+
   private static final int APART = 1 << 15;
 
   /** An entry as it is stored. If its value lies apart, it has that record's serial instead. */
@@ -108,8 +110,8 @@ record Node(byte[] bytes) {
     byte[] next = new byte[bytes.length + 2 * moreEntries + moreBytes];
     System.arraycopy(bytes, 0, next, 0, STARTS_AT + 2 * from);
     setNumber(next, 1, count() + moreEntries);
-    for (int i = to; i < count(); i++) {
-      setNumber(next, STARTS_AT + 2 * (i + moreEntries), start(i) - body + moreBytes);
+    for (int at = STARTS_AT + 2 * to; at < body; at += 2) {
+      setNumber(next, at + 2 * moreEntries, number(at) + moreBytes);
     }
     System.arraycopy(bytes, body, next, body + 2 * moreEntries, before);
     int at = body + 2 * moreEntries + before;
@@ -127,7 +129,7 @@ record Node(byte[] bytes) {
     for (int high = count() - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       int at = body + number(STARTS_AT + 2 * middle);
-      int order = Arrays.compareUnsigned(bytes, at + 2, keyEnd(at), key, 0, key.length);
+      int order = compare(at + 2, keyEnd(at), key);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -137,6 +139,22 @@ record Node(byte[] bytes) {
       }
     }
     return -1 - low;
+  }
+
+  /**
+   * Most keys differ within a few bytes, which the library's comparison takes long to set up for.
+   */
+  private int compare(int from, int to, byte[] key) {
+    int length = Math.min(to - from, key.length);
+    int at = 0;
+    for (int end = Math.min(length, FIRST_BYTES); at < end; at++) {
+      if (bytes[from + at] != key[at]) {
+        return Byte.compareUnsigned(bytes[from + at], key[at]);
+      }
+    }
+    return at == length
+        ? to - from - key.length
+        : Arrays.compareUnsigned(bytes, from + at, to, key, at, key.length);
   }
 
   private int body() {

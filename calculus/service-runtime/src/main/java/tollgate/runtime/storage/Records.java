@@ -93,6 +93,28 @@ public final class Records {
     counted.clear();
   }
 
+  /** Runs something that only reads ahead, and which no meter may see. */
+  public void unmetered(Runnable reading) {
+    LongConsumer ticks = meter;
+    NodeVisits visited = visitedNodes;
+    meter = null;
+    visitedNodes = null;
+    try {
+      reading.run();
+    } finally {
+      meter = ticks;
+      visitedNodes = visited;
+    }
+  }
+
+  /**
+   * Whether a record is in memory, and is no more than a node's size. No result may depend on it.
+   */
+  public boolean isAtHand(Hash key) {
+    Slot slot = slots.get(key);
+    return slot != null && slot.bytes.length <= Node.BRANCH_BYTES_MAX;
+  }
+
   /** For filling a cache, which the meter must not see. It is empty if there is no such record. */
   public byte[] getUnmetered(Hash key) {
     return load(key).bytes;

@@ -103,7 +103,9 @@ public sealed interface Value
     }
     List<Data> children = data.children();
     Value[] items = new Value[children.size()];
-    Arrays.setAll(items, i -> of(children.get(i), type.parts().get(isList ? 0 : i)));
+    for (int i = 0; i < items.length; i++) {
+      items[i] = of(children.get(i), type.parts().get(isList ? 0 : i));
+    }
     return Items.of(isList, items);
   }
 
@@ -127,7 +129,9 @@ public sealed interface Value
       case Stack stack -> new Data.Int(stack.count());
       case Items it -> {
         Data[] items = new Data[it.items.length];
-        Arrays.setAll(items, i -> it.items[i].toData());
+        for (int i = 0; i < items.length; i++) {
+          items[i] = it.items[i].toData();
+        }
         yield it.isList ? new Data.ListOf(List.of(items)) : new Data.Tuple(List.of(items));
       }
     };
@@ -142,10 +146,23 @@ public sealed interface Value
   default Value counted() {
     if (this instanceof Items tuple && !tuple.isList) {
       Value[] fields = new Value[tuple.items.length];
-      Arrays.setAll(fields, i -> tuple.items[i].counted());
+      for (int i = 0; i < fields.length; i++) {
+        fields[i] = tuple.items[i].counted();
+      }
       return Items.tuple(fields);
     }
     return this instanceof Stack stack ? new Int(stack.count()) : this;
+  }
+
+  default boolean hasRehomedStack() {
+    if (this instanceof Items tuple && !tuple.isList) {
+      for (Value field : tuple.items) {
+        if (field.hasRehomedStack()) {
+          return true;
+        }
+      }
+    }
+    return this instanceof Stack stack && stack.isRehomed();
   }
 
   default void forEachStack(Consumer<Stack> action) {

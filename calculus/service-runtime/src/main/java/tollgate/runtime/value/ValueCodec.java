@@ -14,7 +14,6 @@ import static tollgate.kernel.service.StoredForm.TRUE;
 import static tollgate.kernel.service.StoredForm.TUPLE;
 
 import java.math.BigInteger;
-import java.util.Arrays;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -46,7 +45,9 @@ public final class ValueCodec {
       case KEY_BYTES, KEY_TEXT -> new Value.Octets(tag == KEY_TEXT, StoredForm.readEscaped(in));
       case TUPLE, LIST -> {
         Value[] items = new Value[in.count(in.remaining())];
-        Arrays.setAll(items, _ -> read(in));
+        for (int i = 0; i < items.length; i++) {
+          items[i] = read(in);
+        }
         yield Value.Items.of(tag == LIST, items);
       }
       case TOKENS, OTHER_ASSET -> {
