@@ -1,6 +1,5 @@
 package tollgate.kernel;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Bytes;
@@ -36,13 +35,49 @@ public sealed interface Data extends Comparable<Data> {
 
   record Bool(boolean value) implements Data {}
 
-  record Int(long value) implements Data {}
+  // Every call asks these three for their sizes and weights, several times.
+  record Int(long value) implements Data {
+    @Override
+    public long size() {
+      return value;
+    }
 
-  record Text(String value) implements Data {}
+    @Override
+    public long weightBytes() {
+      return Limits.NODE_BYTES;
+    }
+  }
 
-  record Uri(String value) implements Data {}
+  record Text(String value) implements Data {
+    @Override
+    public long size() {
+      return value.length();
+    }
 
-  record Blob(Bytes value) implements Data {}
+    @Override
+    public long weightBytes() {
+      return Limits.NODE_BYTES + Encoder.sizeOfText(value);
+    }
+  }
+
+  record Uri(String value) implements Data {
+    @Override
+    public long weightBytes() {
+      return Limits.NODE_BYTES + Encoder.sizeOfText(value);
+    }
+  }
+
+  record Blob(Bytes value) implements Data {
+    @Override
+    public long size() {
+      return value.length();
+    }
+
+    @Override
+    public long weightBytes() {
+      return Limits.NODE_BYTES + value.length();
+    }
+  }
 
   record ListOf(List<Data> items) implements Data {}
 
@@ -87,28 +122,17 @@ public sealed interface Data extends Comparable<Data> {
    * units), blob or collection, and 0 for anything else, names and processes included.
    */
   default long size() {
-    return switch (this) {
-      case Int number -> number.value();
-      case Text text -> text.value().length();
-      case Blob blob -> blob.value().length();
-      case MapOf map -> map.entries().size();
-      default -> children().size();
-    };
+    return this instanceof MapOf map ? map.entries().size() : children().size();
   }
 
   /** {@link Limits#NODE_BYTES} for each node, plus the bytes of blobs and of UTF-8 text. */
   default long weightBytes() {
-    long payload =
-        switch (this) {
-          case Text text -> text.value().getBytes(StandardCharsets.UTF_8).length;
-          case Uri uri -> uri.value().getBytes(StandardCharsets.UTF_8).length;
-          case Blob blob -> blob.value().length();
-          default -> 0;
-        };
-    for (Data child : children()) {
-      payload += child.weightBytes();
+    long weight = Limits.NODE_BYTES;
+    List<Data> children = children();
+    for (int i = 0; i < children.size(); i++) {
+      weight += children.get(i).weightBytes();
     }
-    return Limits.NODE_BYTES + payload;
+    return weight;
   }
 
   /** Orders by kind as declared here, then by value; collections item by item. */

@@ -60,9 +60,26 @@ final class DataCodec {
 
   static Data read(Decoder in) {
     Kind kind = in.tag(KINDS);
-    if (kind == Kind.NIL || kind == Kind.INT) {
-      return scalar(kind, in);
+    if (kind.compareTo(Kind.LIST) >= 0) {
+      return readCollection(kind, in);
     }
+    int start = in.position();
+    Data value = scalar(kind, in);
+    weighed(0, kind, in.position() - start);
+    return value;
+  }
+
+  /** Adds one node to the weight of a value that is being read. */
+  private static long weighed(long soFar, Kind kind, int encodedBytes) {
+    long weightBytes = soFar + Limits.NODE_BYTES + payloadBytes(kind, encodedBytes);
+    if (weightBytes > Limits.VALUE_BYTES_MAX) {
+      throw new MalformedException("a value weighs over " + Limits.VALUE_BYTES_MAX + " bytes");
+    }
+    return weightBytes;
+  }
+
+  private static Data readCollection(Kind outermost, Decoder in) {
+    Kind kind = outermost;
     Data[] stack = new Data[4];
     int size = 0;
     long weightBytes = 0;
@@ -74,10 +91,7 @@ final class DataCodec {
       } else {
         open = begin(kind, size, in, open);
       }
-      weightBytes += Limits.NODE_BYTES + payloadBytes(kind, in.position() - start);
-      if (weightBytes > Limits.VALUE_BYTES_MAX) {
-        throw new MalformedException("a value weighs over " + Limits.VALUE_BYTES_MAX + " bytes");
-      }
+      weightBytes = weighed(weightBytes, kind, in.position() - start);
       for (; open != null && size - open.first() == open.count(); open = open.outer()) {
         Data[] items = new Data[open.count()];
         System.arraycopy(stack, open.first(), items, 0, items.length);

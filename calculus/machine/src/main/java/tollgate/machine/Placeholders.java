@@ -65,7 +65,9 @@ final class Placeholders {
   void keep(KeptId kept) {
     Subject subject = Subject.id(kept.id(), kept.untilMs());
     Stack deposit = Stack.of(kept.id(), kept.payer(), kept.tokens());
-    deposits.add(new Placeholder(state.takeSerial(), subject, kept.tokens() > 0 ? KeptId.UNITS : 0), deposit);
+    deposits.add(
+        new Placeholder(state.takeSerial(), subject, kept.tokens() > 0 ? KeptId.UNITS : 0),
+        deposit);
   }
 
   /** Keeps the deposit for each purse that this cut's services have opened. */

@@ -99,11 +99,7 @@ public final class Decoder {
   }
 
   public long fixed64() {
-    long value = 0;
-    for (int at = take(Long.BYTES); at < position; at++) {
-      value = value << Byte.SIZE | (buffer[at] & 0xFF);
-    }
-    return value;
+    return (long) Hash.WORD.get(buffer, take(Long.BYTES));
   }
 
   public Hash hash() {
@@ -138,15 +134,20 @@ public final class Decoder {
 
   /** In the form that {@link List#copyOf} keeps, which for up to two items is one object. */
   public <T> List<T> list(int countMax, Function<Decoder, T> readItem) {
+    return items(listCount(countMax), readItem);
+  }
+
+  /** How a {@link #list} begins. */
+  public int listCount(int countMax) {
     int count = count(countMax);
     itemsLeft -= count;
     if (itemsLeft < 0) {
       throw new MalformedException("the lists hold too many items in all");
     }
-    return items(count, readItem);
+    return count;
   }
 
-  /** The same for a count that the reader knows. */
+  /** A list whose count the reader knows. */
   public <T> List<T> items(int count, Function<Decoder, T> readItem) {
     if (count <= 1) {
       return count == 0 ? List.of() : List.of(readItem.apply(this));
@@ -166,6 +167,14 @@ public final class Decoder {
     take(length);
   }
 
+  /** If the next bytes are the same as all since a position, skips them and says so. */
+  public boolean skipRepeat(int from) {
+    int length = position - from;
+    boolean repeats = length <= remaining() && isSame(from, position, position, position + length);
+    position += repeats ? length : 0;
+    return repeats;
+  }
+
   /** The offset of the next byte in the underlying array. */
   public int position() {
     return position;
@@ -173,7 +182,7 @@ public final class Decoder {
 
   /** The hash of a tag, and then of what has been read since a position. */
   public Hash hashSince(int from, int tag) {
-    return Encoder.hashOf(out -> out.u8(tag).raw(buffer, from, position - from));
+    return Hash.of(tag, buffer, from, position - from);
   }
 
   /** Whether two ranges of positions hold the same bytes. */

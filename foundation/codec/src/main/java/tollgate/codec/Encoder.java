@@ -37,6 +37,19 @@ public final class Encoder {
     return withSpare(writer, Encoder::toArray);
   }
 
+  /** The length of a text in UTF-8. */
+  public static int sizeOfText(String text) {
+    return isAscii(text) ? text.length() : text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  public static boolean isAscii(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all < 0x80;
+  }
+
   public Encoder u8(int value) {
     reserve(1);
     buffer[size++] = (byte) value;
@@ -68,9 +81,8 @@ public final class Encoder {
   /** Eight big-endian bytes. */
   public Encoder fixed64(long value) {
     reserve(Long.BYTES);
-    for (int shift = 56; shift >= 0; shift -= 8) {
-      buffer[size++] = (byte) (value >>> shift);
-    }
+    Hash.WORD.set(buffer, size, value);
+    size += Long.BYTES;
     return this;
   }
 
@@ -99,7 +111,7 @@ public final class Encoder {
   }
 
   public Encoder text(String value) {
-    return bytes(value.getBytes(StandardCharsets.UTF_8));
+    return value.isEmpty() ? u8(0) : bytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
   /** A count, then each item. */

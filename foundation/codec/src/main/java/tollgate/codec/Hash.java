@@ -15,7 +15,7 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
   public static final int BYTES = 32;
   public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
-  private static final VarHandle WORD =
+  static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 
@@ -45,6 +45,13 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
 
   public static Hash of(byte[] data, int offset, int length) {
     return HASHER.get().of(data, offset, length);
+  }
+
+  /** The hash of one byte, and then of a range. */
+  static Hash of(int tag, byte[] data, int offset, int length) {
+    Hasher hasher = HASHER.get();
+    hasher.digest.update((byte) tag);
+    return hasher.of(data, offset, length);
   }
 
   /** Hashes some bytes straight into an array, which may be the same one. */
@@ -97,6 +104,11 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
     to[at + 1] = w1;
     to[at + 2] = w2;
     to[at + 3] = w3;
+  }
+
+  /** Whether {@link #read(long[], int)} would give this. */
+  public boolean isAt(long[] words, int at) {
+    return words[at] == w0 && words[at + 1] == w1 && words[at + 2] == w2 && words[at + 3] == w3;
   }
 
   public byte[] toBytes() {

@@ -34,38 +34,62 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   /** A hash code that users cannot predict. */
   public static int spread(Hash key) {
-    long mixed =
-        fold(key.w0() ^ SALT_0, key.w1() ^ SALT_1) + fold(key.w2() ^ SALT_2, key.w3() ^ SALT_3);
+    return spread(key.w0(), key.w1(), key.w2(), key.w3());
+  }
+
+  private static int spread(long w0, long w1, long w2, long w3) {
+    long mixed = fold(w0 ^ SALT_0, w1 ^ SALT_1) + fold(w2 ^ SALT_2, w3 ^ SALT_3);
     return (int) (mixed ^ (mixed >>> 32));
   }
 
   /** The key's number, which is the former {@link #size} if the key is new. */
   public int number(Hash key) {
-    return number(key, spread(key));
+    return number(key.w0(), key.w1(), key.w2(), key.w3(), spread(key));
   }
 
   /** {@link #number} for each of any number of keys in turn, faster. */
   public int[] numberAll(List<Hash> keys) {
     int[] numbers = new int[keys.size()];
+    if (keys instanceof HashIndex other) {
+      numberAll(other.words, numbers.length, numbers, 0);
+      return numbers;
+    }
+    long[] batch = new long[4 * Math.min(BATCH, numbers.length)];
     for (int from = 0; from < numbers.length; from += BATCH) {
-      List<Hash> batch = keys.subList(from, Math.min(from + BATCH, numbers.length));
-      System.arraycopy(numberAll(batch.toArray(Hash[]::new)), 0, numbers, from, batch.size());
+      int count = Math.min(BATCH, numbers.length - from);
+      copy(keys, from, count, batch);
+      numberAll(batch, count, numbers, from);
     }
     return numbers;
   }
 
-  /** {@link #number} for each of a few hundred keys in turn, faster. */
   public int[] numberAll(Hash[] keys) {
-    int[] spreads = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      spreads[i] = spread(keys[i]);
+    return numberAll(Arrays.asList(keys));
+  }
+
+  /** The same for keys of four words each, whose numbers go into an array from a place on. */
+  public void numberAll(long[] keys, int count, int[] numbers, int first) {
+    for (int from = 0; from < count; from += BATCH) {
+      numberBatch(keys, from, Math.min(count, from + BATCH), numbers, first);
     }
-    fetch(spreads);
-    int[] numbers = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      numbers[i] = number(keys[i], spreads[i]);
+  }
+
+  private static void copy(List<Hash> keys, int from, int count, long[] to) {
+    for (int i = 0; i < count; i++) {
+      keys.get(from + i).write(to, 4 * i);
     }
-    return numbers;
+  }
+
+  /** Each number's place holds the key's spread meanwhile. */
+  private void numberBatch(long[] keys, int from, int to, int[] numbers, int first) {
+    for (int i = from, at = 4 * from; i < to; i++, at += 4) {
+      numbers[first + i] = spread(keys[at], keys[at + 1], keys[at + 2], keys[at + 3]);
+    }
+    fetch(numbers, first + from, first + to);
+    for (int i = from, at = 4 * from; i < to; i++, at += 4) {
+      numbers[first + i] =
+          number(keys[at], keys[at + 1], keys[at + 2], keys[at + 3], numbers[first + i]);
+    }
   }
 
   /** Grows now, so that it need not while it holds up to so many. */
@@ -80,11 +104,11 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   /** The key's number, or -1 if it has none. */
   public int find(Hash key) {
-    return (int) cells[cellFor(key, spread(key))] - 1;
+    return (int) cells[cellFor(key.w0(), key.w1(), key.w2(), key.w3(), spread(key))] - 1;
   }
 
   public boolean has(Hash key) {
-    return cells[cellFor(key, spread(key))] != 0;
+    return find(key) >= 0;
   }
 
   @Override
@@ -97,23 +121,24 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     return size;
   }
 
-  private int number(Hash key, int spread) {
-    int at = cellFor(key, spread);
+  private int number(long w0, long w1, long w2, long w3, int spread) {
+    int at = cellFor(w0, w1, w2, w3, spread);
     if (cells[at] != 0) {
       return (int) cells[at] - 1;
     }
     cells[at] = (long) spread << 32 | (size + 1);
-    return append(key);
+    return append(w0, w1, w2, w3);
   }
 
   /** Fetches the first cell for each spread, and then the keys that are likely to match. */
-  private void fetch(int[] spreads) {
+  private void fetch(int[] spreads, int from, int to) {
     int mask = cells.length - 1;
     long sum = 0;
-    for (int spread : spreads) {
-      sum += cells[spread & mask];
+    for (int i = from; i < to; i++) {
+      sum += cells[spreads[i] & mask];
     }
-    for (int spread : spreads) {
+    for (int i = from; i < to; i++) {
+      int spread = spreads[i];
       long cell = cells[spread & mask];
       int number = (int) (cell >>> 32) == spread ? (int) cell : 0;
       int at = 4 * Math.max(number - 1, 0);
@@ -123,11 +148,11 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   }
 
   /** The cell that holds the key, or else the empty one that would. */
-  private int cellFor(Hash key, int spread) {
+  private int cellFor(long w0, long w1, long w2, long w3, int spread) {
     int mask = cells.length - 1;
     int at = spread & mask;
     for (long cell = cells[at]; cell != 0; cell = cells[at]) {
-      if ((int) (cell >>> 32) == spread && holds((int) cell - 1, key)) {
+      if ((int) (cell >>> 32) == spread && holds((int) cell - 1, w0, w1, w2, w3)) {
         break;
       }
       at = (at + 1) & mask;
@@ -135,20 +160,20 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     return at;
   }
 
-  private boolean holds(int number, Hash key) {
+  private boolean holds(int number, long w0, long w1, long w2, long w3) {
     int at = 4 * number;
-    return words[at] == key.w0()
-        && words[at + 1] == key.w1()
-        && words[at + 2] == key.w2()
-        && words[at + 3] == key.w3();
+    return words[at] == w0 && words[at + 1] == w1 && words[at + 2] == w2 && words[at + 3] == w3;
   }
 
-  private int append(Hash key) {
+  private int append(long w0, long w1, long w2, long w3) {
     int at = 4 * size;
     if (at == words.length) {
       words = Arrays.copyOf(words, 2 * words.length);
     }
-    key.write(words, at);
+    words[at] = w0;
+    words[at + 1] = w1;
+    words[at + 2] = w2;
+    words[at + 3] = w3;
     if (++size > cells.length / 4 * 3) {
       moveTo(2 * cells.length);
     }

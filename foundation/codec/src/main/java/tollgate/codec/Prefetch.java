@@ -7,13 +7,23 @@ package tollgate.codec;
 public final class Prefetch {
   private static final int LOADS_MAX = 256;
 
-  private final long[][] arrays = new long[LOADS_MAX][];
-  private final int[] indexes = new int[LOADS_MAX];
+  private final long[][] arrays;
+  private final int[] indexes;
   private int count;
 
   // Written so that the compiler keeps the loads.
   @SuppressWarnings("UnusedVariable")
   private long loaded;
+
+  public Prefetch() {
+    this(LOADS_MAX);
+  }
+
+  /** One that makes its loads whenever it has so many. */
+  public Prefetch(int loadsMax) {
+    arrays = new long[loadsMax][];
+    indexes = new int[loadsMax];
+  }
 
   /** For a caller's own tight loop, which adds up what it loads. */
   public void keep(long sum) {
@@ -23,7 +33,7 @@ public final class Prefetch {
   void add(long[] array, int index) {
     arrays[count] = array;
     indexes[count++] = index;
-    if (count == LOADS_MAX) {
+    if (count == indexes.length) {
       flush();
     }
   }

@@ -19,18 +19,40 @@ public final class Demand {
   }
 
   /** Amounts on the same purse are added up, and stop at the largest number, which nothing fits. */
-  public static Demand of(List<Amount> amounts) {
-    Demand demand = new Demand(new long[WORDS * amounts.size()]);
-    int size = 0;
-    for (Amount amount : amounts) {
-      int index = 0;
-      while (index < size && !demand.purse(index).equals(amount.purse())) {
-        index++;
-      }
-      size = Math.max(size, index + 1);
-      demand.add(index, amount);
+  public static final class Builder {
+    private long[] words;
+    private int end;
+
+    public Builder(int expectedPurses) {
+      words = new long[WORDS * expectedPurses];
     }
-    return size == amounts.size() ? demand : new Demand(Arrays.copyOf(demand.words, WORDS * size));
+
+    public Builder add(Hash purse, long tokens) {
+      int at = 0;
+      while (at < end && !purse.isAt(words, at)) {
+        at += WORDS;
+      }
+      if (at == end) {
+        end += WORDS;
+        words = end > words.length ? Arrays.copyOf(words, 2 * end) : words;
+        purse.write(words, at);
+      }
+      words[at + 4] = saturatedSum(words[at + 4], tokens);
+      return this;
+    }
+
+    public Builder addAll(List<Amount> amounts) {
+      amounts.forEach(it -> add(it.purse(), it.tokens()));
+      return this;
+    }
+
+    public Demand build() {
+      return new Demand(end == words.length ? words : Arrays.copyOf(words, end));
+    }
+  }
+
+  public static Demand of(List<Amount> amounts) {
+    return new Builder(amounts.size()).addAll(amounts).build();
   }
 
   static long saturatedSum(long a, long b) {
@@ -62,9 +84,14 @@ public final class Demand {
     return words[0] + words[words.length - 1];
   }
 
-  private void add(int index, Amount amount) {
-    int at = WORDS * index;
-    amount.purse().write(words, at);
-    words[at + 4] = saturatedSum(words[at + 4], amount.tokens());
+  /** Writes each part's purse, as four words, and its tokens, from a part's place on. */
+  void copyTo(long[] purses, long[] tokens, int first) {
+    for (int at = 0, part = first; at < words.length; at += WORDS, part++) {
+      purses[4 * part] = words[at];
+      purses[4 * part + 1] = words[at + 1];
+      purses[4 * part + 2] = words[at + 2];
+      purses[4 * part + 3] = words[at + 3];
+      tokens[part] = words[at + 4];
+    }
   }
 }

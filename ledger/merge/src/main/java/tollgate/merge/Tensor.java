@@ -1,7 +1,6 @@
 package tollgate.merge;
 
 import java.util.Arrays;
-import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 
 /**
@@ -13,11 +12,16 @@ final class Tensor {
   private final int[] firstParts;
   private int[] partPurses;
   private long[] partTokens;
+
+  // The parts of one batch of demands.
+  private long[] batchPurses = {};
+  private long[] batchTokens = {};
+
   private int claimCount;
   private int partCount;
 
   Tensor(int claimsMax) {
-    purses = new HashIndex(claimsMax);
+    purses = new HashIndex(claimsMax + claimsMax / 2);
     firstParts = new int[claimsMax + 1];
     partPurses = new int[2 * claimsMax];
     partTokens = new long[2 * claimsMax];
@@ -34,15 +38,18 @@ final class Tensor {
       partPurses = Arrays.copyOf(partPurses, 2 * partCount);
       partTokens = Arrays.copyOf(partTokens, 2 * partCount);
     }
-    Hash[] addresses = new Hash[partCount - first];
+    int count = partCount - first;
+    if (count > batchTokens.length) {
+      batchTokens = new long[count + count / 4];
+      batchPurses = new long[4 * batchTokens.length];
+    }
     int part = 0;
     for (Demand demand : demands) {
-      for (int i = 0; i < demand.size(); i++, part++) {
-        addresses[part] = demand.purse(i);
-        partTokens[first + part] = demand.tokens(i);
-      }
+      demand.copyTo(batchPurses, batchTokens, part);
+      part += demand.size();
     }
-    System.arraycopy(purses.numberAll(addresses), 0, partPurses, first, addresses.length);
+    System.arraycopy(batchTokens, 0, partTokens, first, count);
+    purses.numberAll(batchPurses, count, partPurses, first);
   }
 
   HashIndex purses() {

@@ -31,8 +31,10 @@ public final class Admitted {
   }
 
   public static Verdict<Admitted> check(Authorized authorized, VerifiedProgram program) {
-    return Call.of(authorized.id(), authorized.deployment().intent(), authorized.parties(), program)
-        .then(call -> new Verdict.Valid<>(new Admitted(authorized, call)));
+    Verdict<Call> call = Call.of(authorized, program);
+    return call instanceof Verdict.Rejected<Call>(Invalid why)
+        ? why.verdict()
+        : new Verdict.Valid<>(new Admitted(authorized, call.orThrow()));
   }
 
   public Authorized authorized() {

@@ -27,16 +27,11 @@ public final class Authorized {
   /** The loop asks for it long after the parties have left the cache. */
   private final Hash payer;
 
-  private Authorized(Deployment deployment, Parties parties) {
+  Authorized(Deployment deployment, Parties parties) {
     this.deployment = deployment;
     this.parties = parties;
     this.id = deployment.id();
     this.payer = parties.payer();
-  }
-
-  /** For one that has been checked before. */
-  static Authorized recall(Deployment deployment, Hash payer) {
-    return new Authorized(deployment, Parties.of(deployment.intent(), payer));
   }
 
   /** Checks the cheap things first, and then one signature, about 40 µs, for each signer. */

@@ -5,6 +5,7 @@ import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
+import tollgate.kernel.Steps;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
@@ -55,7 +56,12 @@ public final class Call {
     return of(intent.id(), intent, Parties.of(intent), program);
   }
 
-  static Verdict<Call> of(Hash id, Intent intent, Parties parties, VerifiedProgram program) {
+  static Verdict<Call> of(Authorized entry, VerifiedProgram program) {
+    return of(entry.id(), entry.deployment().intent(), entry.parties(), program);
+  }
+
+  private static Verdict<Call> of(
+      Hash id, Intent intent, Parties parties, VerifiedProgram program) {
     if (!program.hash().equals(intent.program())) {
       return new Invalid.ProgramMismatch(intent.program(), program.hash()).verdict();
     }
@@ -76,10 +82,14 @@ public final class Call {
   }
 
   /**
-   * The {@link #bound} of its call, for less work than making that. It is 0 if the arguments give
-   * none, and says nothing of whether they fit in other ways.
+   * The {@link #bound} of its call to within a few steps, for less work than making that. It may be
+   * 0 if the arguments do not fit the program.
    */
   public static long boundOf(Intent intent, VerifiedProgram program) {
+    int bytes = intent.arguments().length();
+    if (bytes <= Steps.UNWRAP_CHUNK_BYTES && program.fixedFuel() >= 0) {
+      return program.fixedFuel() + Steps.unwrap(program.bytes().length + bytes);
+    }
     try {
       return program.boundOf(intent.readArguments(), intent.window().fromMs());
     } catch (MalformedException _) {
@@ -164,6 +174,9 @@ public final class Call {
   }
 
   private static List<Name> namesOf(List<Import> imports, Hash caller, List<String> labels) {
+    if (labels.isEmpty() && imports.size() <= 1) {
+      return imports.isEmpty() ? List.of() : List.of(imports.get(0).name());
+    }
     Name[] names = new Name[imports.size() + labels.size()];
     for (int i = 0; i < names.length; i++) {
       names[i] =

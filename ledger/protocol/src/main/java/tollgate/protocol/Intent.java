@@ -94,10 +94,21 @@ public record Intent(
     Hash program = in.hash();
     Bytes arguments = Bytes.wrap(in.bytes(Deployment.BYTES_MAX));
     List<PublicKey> signers = in.list(SIGNERS_MAX, PublicKey::decode);
-    List<Purse> purses = in.list(PURSES_MAX, next -> Purse.decode(next, signers));
+    List<Purse> purses = decodePurses(in, signers);
     List<Import> imports = in.list(IMPORTS_MAX, Import::decode);
     Clauses clauses = version == VERSION ? Clauses.NONE : Clauses.decode(in);
     return new Intent(domain, window, nonce, program, arguments, signers, purses, imports, clauses);
+  }
+
+  /** The purse that pays is often the next one too, and the two then share their objects. */
+  private static List<Purse> decodePurses(Decoder in, List<PublicKey> signers) {
+    Purse[] purses = new Purse[in.listCount(PURSES_MAX)];
+    for (int i = 0, last = 0; i < purses.length; i++) {
+      int start = in.position();
+      purses[i] = i > 0 && in.skipRepeat(last) ? purses[i - 1] : Purse.decode(in, signers);
+      last = start;
+    }
+    return List.of(purses);
   }
 
   /** Reads no further than the hash of the program, in one that is known to decode. */

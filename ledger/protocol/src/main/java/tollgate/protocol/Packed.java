@@ -6,23 +6,24 @@ import tollgate.codec.Hash;
 
 /**
  * Authorized deployments as they lie in one array of bytes, with a row for each of what its check
- * found. A row is half the size of the smallest deployment, whatever that decodes to.
+ * found. A row is smaller than any deployment, whatever that decodes to.
  */
 public final class Packed {
   public static final Packed NONE = new Builder(new byte[0], 0).build();
 
   private static final int ID = 0;
   private static final int PAYER = 4;
-  private static final int UNTIL_MS = 8;
-  private static final int BOUND = 9;
+  private static final int CALLER = 8;
+  private static final int UNTIL_MS = 12;
+  private static final int BOUND = 13;
 
   /** Its offset, above its length. */
-  private static final int RANGE = 10;
+  private static final int RANGE = 14;
 
   /** The bytes of its program, above its signatures' weight and the bit for owners. */
-  private static final int SIZES = 11;
+  private static final int SIZES = 15;
 
-  private static final int WORDS = 12;
+  private static final int WORDS = 16;
 
   private final byte[] source;
   private final long[] rows;
@@ -49,6 +50,7 @@ public final class Packed {
       Deployment deployment = entry.deployment();
       entry.id().write(rows, end + ID);
       entry.payer().write(rows, end + PAYER);
+      entry.parties().caller().write(rows, end + CALLER);
       rows[end + UNTIL_MS] = deployment.window().untilMs();
       rows[end + BOUND] = bound;
       rows[end + RANGE] = (long) offset << Integer.SIZE | length;
@@ -126,9 +128,11 @@ public final class Packed {
     return last(bytes(index), index);
   }
 
-  /** Decodes one again. Nothing is verified again, nor are its id and payer hashed. */
+  /** Decodes one again. Nothing is verified again, nor is anything in its row hashed. */
   public Authorized unpack(int index) {
-    return Authorized.recall(Deployment.decode(decoder(index), id(index)), payer(index));
+    Deployment deployment = Deployment.decode(decoder(index), id(index));
+    Hash caller = Hash.read(rows, WORDS * index + CALLER);
+    return new Authorized(deployment, Parties.of(deployment.intent(), caller, payer(index)));
   }
 
   private int offset(int index) {

@@ -7,26 +7,46 @@ import tollgate.crypto.PublicKey;
 /** The addresses of an intent's signers and purses, in its order, hashed once. */
 public record Parties(List<Hash> signers, List<Hash> purses) {
   public static Parties of(Intent intent) {
-    return of(intent, intent.purses().getFirst().address());
+    PublicKey key = intent.signers().get(0);
+    Purse paying = intent.purses().get(0);
+    boolean isOwn = paying.policy().isOwnedBy(key);
+    Hash policy = (isOwn ? paying.policy() : Policy.ownedBy(key)).hash();
+    Hash caller = Purse.address(policy, "");
+    if (!isOwn) {
+      return of(intent, caller, paying.address());
+    }
+    return of(intent, caller, paying.isMain() ? caller : Purse.address(policy, paying.label()));
   }
 
-  /** Given the address of the first purse. Most intents have no other. */
-  static Parties of(Intent intent, Hash payer) {
+  /** Given the first of each. Most intents have no other. */
+  static Parties of(Intent intent, Hash caller, Hash payer) {
     List<PublicKey> keys = intent.signers();
+    List<Hash> signers = keys.size() == 1 ? List.of(caller) : signersOf(keys, caller);
     List<Purse> named = intent.purses();
-    Hash[] signers = new Hash[keys.size()];
-    for (int i = 0; i < signers.length; i++) {
-      boolean pays = named.getFirst().isMainOf(keys.get(i));
-      signers[i] = pays ? payer : Purse.of(keys.get(i)).address();
+    if (named.size() == 1) {
+      return new Parties(signers, List.of(payer));
     }
     Hash[] purses = new Hash[named.size()];
     purses[0] = payer;
     for (int i = 1; i < purses.length; i++) {
       Purse purse = named.get(i);
-      int owner = purse.isMain() ? keys.indexOf(purse.policy().keys().getFirst()) : -1;
-      purses[i] = owner < 0 ? purse.address() : signers[owner];
+      int owner = purse.isMain() ? keys.indexOf(purse.policy().keys().get(0)) : -1;
+      if (owner >= 0) {
+        purses[i] = signers.get(owner);
+      } else {
+        purses[i] = purse.equals(named.get(i - 1)) ? purses[i - 1] : purse.address();
+      }
     }
-    return new Parties(List.of(signers), List.of(purses));
+    return new Parties(signers, List.of(purses));
+  }
+
+  private static List<Hash> signersOf(List<PublicKey> keys, Hash caller) {
+    Hash[] signers = new Hash[keys.size()];
+    signers[0] = caller;
+    for (int i = 1; i < signers.length; i++) {
+      signers[i] = Purse.of(keys.get(i)).address();
+    }
+    return List.of(signers);
   }
 
   public Hash caller() {

@@ -54,6 +54,11 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
     return new Policy(threshold, keys, only.hash());
   }
 
+  /** Whether it is what {@link #ownedBy} gives. */
+  boolean isOwnedBy(PublicKey key) {
+    return keys.size() == 1 && program == null && keys.get(0).equals(key);
+  }
+
   public Hash hash() {
     return Encoder.hashOf(out -> encode(out.u8(HASH_TAG), List.of()));
   }

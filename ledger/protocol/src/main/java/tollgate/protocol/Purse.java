@@ -38,8 +38,17 @@ public record Purse(Policy policy, String label) {
     return label.isEmpty() && policy.keys().size() == 1 && policy.program() == null;
   }
 
-  boolean isMainOf(PublicKey key) {
-    return isMain() && policy.keys().get(0).equals(key);
+  // A record's own two go through method handles, which a validator's limits on inlining leave as
+  // calls.
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof Purse it && label.equals(it.label) && policy.equals(it.policy));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * policy.hashCode() + label.hashCode();
   }
 
   void encode(Encoder out, List<PublicKey> signers) {

@@ -2,6 +2,7 @@ package tollgate.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 
 /** Checks in constructors, so that what can be built can also be decoded. */
@@ -22,7 +23,7 @@ final class Require {
   }
 
   static void label(String label, int bytesMax) {
-    if (label.length() <= bytesMax && isAscii(label)) {
+    if (label.length() <= bytesMax && Encoder.isAscii(label)) {
       return;
     }
     byte[] bytes = label.getBytes(StandardCharsets.UTF_8);
@@ -31,13 +32,5 @@ final class Require {
           "a label has at most " + bytesMax + " bytes, not " + bytes.length);
     }
     that(label.equals(new String(bytes, StandardCharsets.UTF_8)), "a label must be whole text");
-  }
-
-  private static boolean isAscii(String text) {
-    int all = 0;
-    for (int i = 0; i < text.length(); i++) {
-      all |= text.charAt(i);
-    }
-    return all < 0x80;
   }
 }

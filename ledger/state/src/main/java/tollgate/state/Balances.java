@@ -7,6 +7,7 @@ import tollgate.codec.HashIndex;
 import tollgate.codec.Workers;
 import tollgate.machine.Purses;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.StateTree;
 import tollgate.state.store.Store;
@@ -55,7 +56,9 @@ public final class Balances implements Purses {
     int[] numbers = purses.numberAll(addresses);
     readFrom(known);
     long[] found = new long[numbers.length];
-    Arrays.setAll(found, i -> balances[numbers[i]]);
+    for (int i = 0; i < found.length; i++) {
+      found[i] = balances[numbers[i]];
+    }
     return found;
   }
 
@@ -65,15 +68,9 @@ public final class Balances implements Purses {
    */
   public void move(List<Receipt> receipts) {
     int known = purses.size();
-    int countMax = known;
-    for (Receipt receipt : receipts) {
-      countMax += receipt.movements().debits().size() + receipt.movements().credits().size();
-    }
-    long[] debits = new long[countMax];
-    long[] credits = new long[countMax];
-    for (Receipt receipt : receipts) {
-      addUp(receipt.movements().debits(), debits);
-      addUp(receipt.movements().credits(), credits);
+    Sums sums = new Sums();
+    for (int from = 0; from < receipts.size(); from += Sums.RECEIPTS) {
+      sums.add(receipts, from, Math.min(receipts.size(), from + Sums.RECEIPTS));
     }
     readFrom(known);
     Hash[] changed = new Hash[purses.size()];
@@ -83,7 +80,7 @@ public final class Balances implements Purses {
     for (int purse = 0; purse < changed.length; purse++) {
       changed[count] = keys[purse];
       before[count] = balances[purse];
-      after[count] = Store.moved(balances[purse], debits[purse], credits[purse]);
+      after[count] = Store.moved(balances[purse], sums.debits(purse), sums.credits(purse));
       count += after[count] == before[count] ? 0 : 1;
     }
     store.setAllAt(
@@ -93,13 +90,57 @@ public final class Balances implements Purses {
         workers);
   }
 
-  /** A purse that is only named need not be read. */
-  private void addUp(List<Amount> amounts, long[] sums) {
-    for (int i = 0; i < amounts.size(); i++) {
-      Amount amount = amounts.get(i);
-      if (amount.tokens() > 0) {
-        int purse = purses.number(amount.purse());
-        sums[purse] = Math.addExact(sums[purse], amount.tokens());
+  /** Takes receipts a batch at a time, so that the loads of their purses overlap. */
+  private final class Sums {
+    static final int RECEIPTS = 32;
+
+    /** Each purse's debits, and then its credits. */
+    private long[] sums = new long[2 * purses.size()];
+
+    // The amounts of a batch. Credits are negative.
+    private long[] tokens = new long[4 * RECEIPTS];
+    private long[] addresses = new long[4 * tokens.length];
+    private int[] numbers = new int[tokens.length];
+    private int count;
+
+    void add(List<Receipt> receipts, int from, int to) {
+      count = 0;
+      for (int i = from; i < to; i++) {
+        Movements movements = receipts.get(i).movements();
+        collect(movements.debits(), 1);
+        collect(movements.credits(), -1);
+      }
+      purses.numberAll(addresses, count, numbers, 0);
+      if (2 * purses.size() > sums.length) {
+        sums = Arrays.copyOf(sums, 3 * purses.size());
+      }
+      for (int i = 0; i < count; i++) {
+        int at = 2 * numbers[i] + (tokens[i] < 0 ? 1 : 0);
+        sums[at] = Math.addExact(sums[at], Math.abs(tokens[i]));
+      }
+    }
+
+    long debits(int purse) {
+      return sums[2 * purse];
+    }
+
+    long credits(int purse) {
+      return sums[2 * purse + 1];
+    }
+
+    /** A purse that is only named need not be read. */
+    private void collect(List<Amount> amounts, int sign) {
+      if (count + amounts.size() > tokens.length) {
+        tokens = Arrays.copyOf(tokens, 2 * (count + amounts.size()));
+        addresses = Arrays.copyOf(addresses, 4 * tokens.length);
+        numbers = new int[tokens.length];
+      }
+      for (int i = 0; i < amounts.size(); i++) {
+        Amount amount = amounts.get(i);
+        if (amount.tokens() > 0) {
+          amount.purse().write(addresses, 4 * count);
+          tokens[count++] = sign * amount.tokens();
+        }
       }
     }
   }

@@ -79,13 +79,9 @@ record Candidate(
 
   /** Only a service keeps its intent. */
   static DirectCall directCall(Call call, Hash id) {
-    List<Import> imports = call.intent().imports();
-    Hash[] pins = new Hash[imports.size()];
-    for (int i = 0; i < pins.length; i++) {
-      pins[i] = imports.get(i).pin();
-    }
     Bytes kept = call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
-    DirectCall ready = new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
+    DirectCall ready =
+        new DirectCall(id, call.instance(), call.caller(), pinsOf(call.intent().imports()), kept);
     Optional<Owners> change = call.intent().change();
     if (call.intent().role() == Role.GUARDIANS) {
       return ready.with(new KeyEffect.Proposal(change.orElseThrow().toRecord(call.payer())));
@@ -101,6 +97,13 @@ record Candidate(
                       next, it -> records.apply(Purse.of(it).address()).map(Owners::bareIn))));
     }
     return call.intent().isLimited() ? ready.with(Allowances.useBy(call)) : ready;
+  }
+
+  private static List<Hash> pinsOf(List<Import> imports) {
+    if (imports.size() <= 1) {
+      return imports.isEmpty() ? List.of() : List.of(imports.get(0).pin());
+    }
+    return imports.stream().map(Import::pin).toList();
   }
 
   /** The part of its demand that is tokens. */

@@ -4,17 +4,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ObjIntConsumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.kernel.Data;
-import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Type;
@@ -34,7 +34,8 @@ final class Entries {
   /** A liar's replays and empty keys took the shares of others' payers. */
   private static final Gate SHARES_BY_LANE = Gate.since(7);
 
-  private static final Hash[] NO_PURSES = {};
+  private static final Set<Type.Kind> MAY_PAY =
+      EnumSet.of(Type.Kind.ADDRESS, Type.Kind.BYTES, Type.Kind.LIST, Type.Kind.TUPLE);
 
   /** A call that does not run pays nothing for the balances that were read for it. */
   private static final int BYTES_PER_GUESS = 96;
@@ -50,7 +51,11 @@ final class Entries {
   private final Lookahead lookahead = new Lookahead();
   private final List<Dropped> unfit = new ArrayList<>();
   private final List<Surplus> surplus = new ArrayList<>();
-  private final List<CheckedCut.Entry> entries = new ArrayList<>();
+  private final Candidate.Wait unwaited;
+
+  /** Those that are fit, lane after lane. */
+  private final List<CheckedCut.Entry> entries;
+
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
 
   // By each entry's position in the cut. It has either a call and its need, or a reason.
@@ -58,7 +63,7 @@ final class Entries {
   private final @Nullable Need[] needs;
   private final @Nullable Call[] leftOut;
   private final @Nullable Candidate[] direct;
-  private final Hash[] @Nullable [] purses;
+  private final List<List<Hash>> payees;
   private final Wanted[] @Nullable [] published;
   private final int[] laneIndexes;
   private final Dropped.@Nullable Reason[] reasons;
@@ -66,7 +71,8 @@ final class Entries {
   Entries(Books books, CheckedCut cut, Pricing pricing, Signers signers, int takenWeight) {
     this.books = books;
     this.wideFormulasFromMs = WideFormulas.fromMs(books);
-    this.cut = withoutUnfit(cut, signers);
+    this.cut = cut;
+    this.unwaited = Candidate.Wait.none(cut.timeMs());
     this.pricing = pricing;
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
     this.intake =
@@ -75,30 +81,45 @@ final class Entries {
             pricing.imports(),
             lot,
             books.rules().cutSize().deploymentsMax() - takenWeight);
+    List<CheckedCut.Entry> all = new ArrayList<>(cut.entryCount());
+    this.laneIndexes = new int[cut.entryCount()];
     int lastIndex = -1;
-    for (CheckedCut.Lane lane : this.cut.lanes()) {
+    for (CheckedCut.Lane lane : cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
       lastIndex = lane.index();
-      for (CheckedCut.Entry entry : lane.entries()) {
-        entries.add(entry);
-        if (entry.attached() != null) {
-          attached.putIfAbsent(entry.attached().hash(), entry.attached());
-        }
+      for (int i = 0; i < lane.entries().size(); i++) {
+        laneIndexes[all.size()] = lastIndex;
+        all.add(lane.entries().get(i));
       }
     }
+    signers.prefetch(cut);
+    this.entries = new ArrayList<>(all.size());
+    Workers.NONE.forEachRange(
+        all.size(), Lookahead.BATCH, (from, to) -> keepFit(all, from, to, signers));
     this.calls = new Call[entries.size()];
     this.needs = new Need[entries.size()];
     this.leftOut = new Call[entries.size()];
     this.direct = new Candidate[entries.size()];
-    this.purses = new Hash[entries.size()][];
+    this.payees = new ArrayList<>(Collections.nCopies(entries.size(), List.of()));
     this.published = new Wanted[entries.size()][];
-    this.laneIndexes = new int[entries.size()];
-    int at = 0;
-    for (CheckedCut.Lane lane : this.cut.lanes()) {
-      Arrays.fill(laneIndexes, at, at + lane.entries().size(), lane.index());
-      at += lane.entries().size();
-    }
     this.reasons = new Dropped.Reason[entries.size()];
+  }
+
+  private void keepFit(List<CheckedCut.Entry> all, int from, int to, Signers signers) {
+    lookahead.clauses(all, from, to);
+    for (int at = from; at < to; at++) {
+      CheckedCut.Entry entry = all.get(at);
+      Dropped.Reason why = whyUnfit(entry, signers);
+      if (why != null) {
+        unfit.add(new Dropped(laneIndexes[at], entry.authorized(), why));
+        continue;
+      }
+      laneIndexes[entries.size()] = laneIndexes[at];
+      entries.add(entry);
+      if (entry.attached() != null) {
+        attached.putIfAbsent(entry.attached().hash(), entry.attached());
+      }
+    }
   }
 
   /**
@@ -106,35 +127,17 @@ final class Entries {
    * the cut. So it must weigh nothing here, and lend its program to no other entry. Nor may one
    * that is not authorized, since anyone can name any payer in that way.
    */
-  private CheckedCut withoutUnfit(CheckedCut whole, Signers signers) {
-    List<CheckedCut.Entry> all = new ArrayList<>(whole.entryCount());
-    whole.lanes().forEach(lane -> all.addAll(lane.entries()));
-    Workers.NONE.forEachRange(
-        all.size(), Lookahead.BATCH, (from, to) -> lookahead.intents(all, from, to));
-    signers.prefetch(whole);
-    List<CheckedCut.Lane> lanes = new ArrayList<>(whole.lanes().size());
-    for (CheckedCut.Lane lane : whole.lanes()) {
-      List<CheckedCut.Entry> kept = new ArrayList<>(lane.entries().size());
-      for (CheckedCut.Entry entry : lane.entries()) {
-        Authorized signed = entry.authorized();
-        if (books.rules().isTooNew(entry)) {
-          unfit.add(new Dropped(lane.index(), entry.authorized(), Dropped.Reason.INVALID));
-        } else if (signers.lackIn(signed.deployment().intent(), signed.parties()).isPresent()) {
-          boolean isCopy =
-              books.isJudged(signed.id(), signed.deployment().window())
-                  || books.isDelayed(signed.id());
-          unfit.add(
-              new Dropped(
-                  lane.index(),
-                  signed,
-                  isCopy ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNAUTHORIZED));
-        } else {
-          kept.add(entry);
-        }
-      }
-      lanes.add(new CheckedCut.Lane(lane.index(), kept));
+  private Dropped.@Nullable Reason whyUnfit(CheckedCut.Entry entry, Signers signers) {
+    if (books.rules().isTooNew(entry)) {
+      return Dropped.Reason.INVALID;
     }
-    return new CheckedCut(whole.height(), whole.hash(), whole.timeMs(), lanes);
+    Authorized signed = entry.authorized();
+    if (signers.lackIn(signed.deployment().intent(), signed.parties()).isEmpty()) {
+      return null;
+    }
+    return books.isJudged(signed.id(), signed.deployment().window()) || books.isDelayed(signed.id())
+        ? Dropped.Reason.DUPLICATE
+        : Dropped.Reason.UNAUTHORIZED;
   }
 
   /** The candidates of each lane that has any. The other entries are added to a list. */
@@ -147,43 +150,42 @@ final class Entries {
         entries.size(),
         Lookahead.BATCH,
         (from, to) -> {
+          lookahead.calls(entries, from, to);
           for (int at = from; at < to; at++) {
             if (!crowdedOut.get(at)) {
-              reasons[at] = admit(at, this::takeIn);
+              reasons[at] = admit(at, true);
             } else if (reasons[at] == null) {
               reasons[at] =
-                  books.has(FinalQueue.BINDS)
-                      ? admit(at, (call, i) -> leftOut[i] = call)
-                      : Dropped.Reason.CROWDED_OUT;
+                  books.has(FinalQueue.BINDS) ? admit(at, false) : Dropped.Reason.CROWDED_OUT;
             }
           }
         });
     findNeeds();
     prefetchLabels();
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
-    int at = 0;
-    for (CheckedCut.Lane lane : cut.lanes()) {
-      List<Candidate> candidates = new ArrayList<>(lane.entries().size());
-      for (int end = at + lane.entries().size(); at < end; at++) {
-        Call call = calls[at];
-        Call left = leftOut[at];
-        Candidate priced = direct[at];
-        if (call != null) {
-          candidates.add(priced != null ? priced : priced(call, at));
-        } else if (left != null) {
-          surplus.add(new Surplus(left, originOf(at)));
-        } else {
-          dropped.add(
-              new Dropped(
-                  lane.index(), entries.get(at).authorized(), Objects.requireNonNull(reasons[at])));
-        }
-      }
-      if (!candidates.isEmpty()) {
-        lookahead.claims(candidates);
-        lanes.add(candidates);
+    List<Candidate> lane = new ArrayList<>();
+    for (int at = 0; at < calls.length; at++) {
+      place(at, lane, dropped);
+      if (!lane.isEmpty() && (at + 1 == calls.length || laneIndexes[at + 1] != laneIndexes[at])) {
+        lanes.add(lane);
+        lane = new ArrayList<>();
       }
     }
     return lanes;
+  }
+
+  private void place(int at, List<Candidate> lane, List<Dropped> dropped) {
+    Call call = calls[at];
+    Call left = leftOut[at];
+    Candidate priced = direct[at];
+    if (call != null) {
+      lane.add(priced != null ? priced : priced(call, at));
+    } else if (left != null) {
+      surplus.add(new Surplus(left, originOf(at)));
+    } else {
+      Dropped.Reason why = Objects.requireNonNull(reasons[at]);
+      dropped.add(new Dropped(laneIndexes[at], entries.get(at).authorized(), why));
+    }
   }
 
   /** After {@link #candidates}. */
@@ -191,56 +193,52 @@ final class Entries {
     return surplus;
   }
 
-  /**
-   * Pricing asks for each payee's balance, and the merge for each payer's: all are read at once.
-   */
+  /** Pricing and calls ask for each payee's balance: all are read at once. */
   private void findNeeds() {
-    List<Hash> all = new ArrayList<>(3 * calls.length);
+    List<Hash> all = new ArrayList<>(calls.length);
     for (int at = 0; at < calls.length; at++) {
-      Call call = calls[at];
-      Need need = call == null || direct[at] != null ? null : pricing.needOf(call);
-      needs[at] = need;
-      if (need != null) {
-        all.addAll(need.payees());
-      }
-      Collections.addAll(all, Objects.requireNonNullElse(purses[at], NO_PURSES));
+      addPayees(at, all);
     }
     pricing.balances().prefetch(all);
   }
 
+  private void addPayees(int at, List<Hash> all) {
+    Call call = calls[at];
+    Need need = call == null || direct[at] != null ? null : pricing.needOf(call);
+    needs[at] = need;
+    List<Hash> own = need != null ? need.payees() : payees.get(at);
+    for (int i = 0; i < own.size(); i++) {
+      all.add(own.get(i));
+    }
+  }
+
   private Candidate priced(Call call, int at) {
-    return pricing.candidate(
-        call, needs[at], intake.importsAt(at), Candidate.Wait.none(cut.timeMs()), originOf(at));
+    return pricing.candidate(call, needs[at], intake.importsAt(at), unwaited, originOf(at));
   }
 
   private Candidate.Origin originOf(int at) {
     return new Candidate.Origin(laneIndexes[at], entries.get(at).authorized());
   }
 
-  private static Hash[] pursesOf(Call call) {
-    List<Hash> purses = likelyPayees(call);
-    for (Instance.Claim claim : call.instance().demand()) {
-      purses.add(claim.purse());
-    }
-    return purses.toArray(NO_PURSES);
-  }
-
   /** A direct call's proof names no payee, but most are among its arguments. */
   static List<Hash> likelyPayees(Call call) {
-    List<Hash> purses = new ArrayList<>();
+    List<Hash> purses = new ArrayList<>(0);
     Direct direct = call.program().program().direct();
     int sizeMax = 1 + call.argumentBytes() / BYTES_PER_GUESS;
     for (int i = 0; direct != null && i < direct.parameters().size(); i++) {
-      if (direct.parameters().get(i).kind() != Type.Kind.ASSET) {
+      if (MAY_PAY.contains(direct.parameters().get(i).kind())) {
         addAddresses(call.instance().arguments().get(i), sizeMax, purses);
       }
     }
-    return purses;
+    return purses.isEmpty() ? List.of() : purses;
   }
 
   private static void addAddresses(Data value, int sizeMax, List<Hash> purses) {
-    if (purses.size() < sizeMax && value instanceof Data.Blob blob && blob.size() == Hash.BYTES) {
-      purses.add(Hash.read(blob.value().array(), 0));
+    if (value instanceof Data.Blob blob) {
+      if (purses.size() < sizeMax && blob.size() == Hash.BYTES) {
+        purses.add(Hash.read(blob.value().array(), 0));
+      }
+      return;
     }
     List<Data> parts = value.children();
     for (int i = 0; i < parts.size() && purses.size() < sizeMax; i++) {
@@ -287,7 +285,7 @@ final class Entries {
   }
 
   /** Makes the call of an entry, or says why not. Any thread may. */
-  private Dropped.@Nullable Reason admit(int at, ObjIntConsumer<Call> taker) {
+  private Dropped.@Nullable Reason admit(int at, boolean hasRoom) {
     Authorized authorized = entries.get(at).authorized();
     Window window = authorized.deployment().window();
     Dropped.Reason untimely = whyUntimely(window);
@@ -300,21 +298,22 @@ final class Entries {
       boolean isKnown = books.judged().contains(id, window.untilMs()) || books.isDelayed(id);
       return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
     }
-    Verdict<Admitted> verdict = books.rules().admit(program).then(entries.get(at)::admittedWith);
-    if (!(verdict instanceof Verdict.Valid<Admitted>(var admitted))) {
+    if (books.rules().admit(program) instanceof Verdict.Rejected
+        || !(entries.get(at).admittedWith(program) instanceof Verdict.Valid<Admitted>(var admitted))
+        || WideFormulas.bar(admitted.call(), window, wideFormulasFromMs)) {
       return Dropped.Reason.INVALID;
     }
-    Call call = admitted.call();
-    if (WideFormulas.bar(call, window, wideFormulasFromMs)) {
-      return Dropped.Reason.INVALID;
+    if (hasRoom) {
+      takeIn(admitted.call(), at);
+    } else {
+      leftOut[at] = admitted.call();
     }
-    taker.accept(call, at);
     return null;
   }
 
   private void takeIn(Call call, int at) {
     calls[at] = call;
-    purses[at] = pursesOf(call);
+    payees.set(at, likelyPayees(call));
     published[at] = call.publishes() ? publishedBy(call) : null;
     // Its price rests on no state.
     direct[at] = call.isDirect() ? priced(call, at) : null;

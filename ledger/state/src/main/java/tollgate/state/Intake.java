@@ -24,7 +24,6 @@ import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.ServiceLimits;
-import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Intent;
@@ -116,16 +115,18 @@ final class Intake {
       total += weights[i];
     }
     prefetch();
-    List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
     Set<ProgramSize> distinct = new HashSet<>();
     for (int i = 0; i < weights.length; i++) {
-      boolean countsImports = i < WEIGHED_CUTS_MAX * weightMax;
-      needs.add(programsOf(weighed[i].own(), countsImports ? weighed[i].imports() : List.of()));
-      distinct.addAll(needs.getLast());
+      addPrograms(i, distinct);
     }
     long programWeight = weigh(distinct);
     if (total + programWeight <= weightMax || entries.size() == 1) {
       return new BitSet(0);
+    }
+    List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
+    for (int i = 0; i < weights.length; i++) {
+      needs.add(new ArrayList<>(2));
+      addPrograms(i, needs.getLast());
     }
     long forPrograms = Math.min(programWeight, Math.max(weightMax / 2, weightMax - total));
     BitSet out = pastTheShares(entries, weights, (int) (weightMax - forPrograms), height, lanes);
@@ -161,20 +162,33 @@ final class Intake {
     if (order.size() - delayed <= size.few()) {
       return order;
     }
-    HashIndex payers = new HashIndex(order.size());
-    int[] counts = new int[order.size()];
-    List<List<Candidate>> rounds = new ArrayList<>();
-    for (Candidate next : order.subList(delayed, order.size())) {
-      int round = counts[payers.number(next.call().payer())]++ / ROUND;
+    List<Hash> payers = new ArrayList<>(order.size() - delayed);
+    Lookahead lookahead = new Lookahead();
+    for (int from = delayed; from < order.size(); from += Lookahead.BATCH) {
+      int to = Math.min(order.size(), from + Lookahead.BATCH);
+      lookahead.claims(order, from, to);
+      addPayers(order, from, to, payers);
+    }
+    int[] numbers = new HashIndex(payers.size()).numberAll(payers);
+    int[] counts = new int[numbers.length];
+    List<Candidate> fair = new ArrayList<>(order.size());
+    fair.addAll(order.subList(0, delayed));
+    List<List<Candidate>> rounds = new ArrayList<>(List.of(fair));
+    for (int i = 0; i < numbers.length; i++) {
+      int round = counts[numbers[i]]++ / ROUND;
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
-      rounds.get(round).add(next);
+      rounds.get(round).add(order.get(delayed + i));
     }
-    List<Candidate> fair = new ArrayList<>(order.size());
-    fair.addAll(order.subList(0, delayed));
-    rounds.forEach(fair::addAll);
+    rounds.subList(1, rounds.size()).forEach(fair::addAll);
     return fair;
+  }
+
+  private static void addPayers(List<Candidate> order, int from, int to, List<Hash> payers) {
+    for (int i = from; i < to; i++) {
+      payers.add(order.get(i).call().payer());
+    }
   }
 
   /**
@@ -184,16 +198,18 @@ final class Intake {
    */
   static List<Candidate> heavyCallsLast(
       List<Candidate> order, int delayed, long height, CutLimits.Size size) {
-    List<Candidate> light = new ArrayList<>(order.size());
-    List<Candidate> heavy = new ArrayList<>(0);
     long heavyTicks = 0;
-    for (Candidate next : order.subList(delayed, order.size())) {
-      long ticks = next.call().work();
-      (ticks > size.lightTicks() ? heavy : light).add(next);
+    for (int i = delayed; i < order.size(); i++) {
+      long ticks = order.get(i).call().work();
       heavyTicks += ticks > size.lightTicks() ? ticks : 0;
     }
     if (heavyTicks <= ServiceLimits.WORK_MAX) {
       return order;
+    }
+    List<Candidate> light = new ArrayList<>(order.size());
+    List<Candidate> heavy = new ArrayList<>();
+    for (Candidate next : order.subList(delayed, order.size())) {
+      (next.call().work() > size.lightTicks() ? heavy : light).add(next);
     }
     if (height % CUTS_PER_HEAVY_FIRST == 1) {
       light.addAll(0, heavy);
@@ -221,7 +237,7 @@ final class Intake {
   }
 
   private void weigh(List<CheckedCut.Entry> entries, int from, int to) {
-    lookahead.intents(entries, from, to);
+    lookahead.weights(entries, from, to);
     for (int i = from; i < to; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
       VerifiedProgram own = programs.apply(intent.program());
@@ -239,25 +255,28 @@ final class Intake {
     List<Wanted> names = new ArrayList<>(count);
     List<Wanted> services = new ArrayList<>(count);
     for (int i = 0; i < count && names.size() < LOOKUPS_PER_WEIGHT * weightMax; i++) {
-      if (!weighed[i].isDirect()) {
-        names.addAll(weighed[i].imports());
-      } else if (services.size() < weightMax) {
-        services.addAll(weighed[i].imports());
+      List<Wanted> own = weighed[i].imports();
+      if (!own.isEmpty() && (!weighed[i].isDirect() || services.size() < weightMax)) {
+        for (int j = 0; j < own.size(); j++) {
+          (weighed[i].isDirect() ? services : names).add(own.get(j));
+        }
       }
     }
     imports.prefetch(names);
     imports.prefetchServices(services);
   }
 
-  private List<ProgramSize> programsOf(@Nullable ProgramSize own, List<Wanted> wanted) {
-    List<ProgramSize> needed = new ArrayList<>(1 + wanted.size());
-    if (own != null) {
-      needed.add(own);
+  private void addPrograms(int position, Collection<ProgramSize> needed) {
+    Weighed entry = weighed[position];
+    if (entry.own() != null) {
+      needed.add(entry.own());
     }
-    for (Wanted each : wanted) {
-      imports.programBehind(each.key()).ifPresent(needed::add);
+    for (int i = 0; position < WEIGHED_CUTS_MAX * weightMax && i < entry.imports().size(); i++) {
+      ProgramSize behind = imports.programBehind(entry.imports().get(i).key()).orElse(null);
+      if (behind != null) {
+        needed.add(behind);
+      }
     }
-    return needed;
   }
 
   static int weigh(Intent intent, @Nullable VerifiedProgram own) {
@@ -277,8 +296,8 @@ final class Intake {
 
   private static int weigh(Direct direct) {
     int assumed = 0;
-    for (List<Signature> ofImport : direct.imports()) {
-      assumed += ofImport.size();
+    for (int i = 0; i < direct.imports().size(); i++) {
+      assumed += direct.imports().get(i).size();
     }
     return direct.imports().size() + assumed / SIGNATURES_PER_WEIGHT;
   }

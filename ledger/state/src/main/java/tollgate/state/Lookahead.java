@@ -1,11 +1,12 @@
 package tollgate.state;
 
 import java.util.List;
+import tollgate.codec.Prefetch;
 import tollgate.kernel.check.Instance;
-import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
 import tollgate.runtime.DirectCall;
 
 /**
@@ -20,41 +21,78 @@ final class Lookahead {
   @SuppressWarnings("UnusedVariable")
   private long loaded;
 
-  void intents(List<CheckedCut.Entry> entries, int from, int to) {
+  /** What tells whether they are authorized. */
+  void clauses(List<CheckedCut.Entry> entries, int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      Authorized authorized = entries.get(i).authorized();
-      sum += authorized.id().w3() + authorized.deployment().intent().nonce();
+      sum += intentOf(entries.get(i)).nonce();
+    }
+    loaded = sum;
+  }
+
+  /** What it takes to weigh them. */
+  void weights(List<CheckedCut.Entry> entries, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      Intent intent = intentOf(entries.get(i));
+      sum += intent.program().w3() + intent.arguments().length();
     }
     for (int i = from; i < to; i++) {
-      Intent intent = entries.get(i).authorized().deployment().intent();
-      sum += intent.window().fromMs() + intent.program().w3() + intent.arguments().length();
-    }
-    for (int i = from; i < to; i++) {
-      List<Import> imports = entries.get(i).authorized().deployment().intent().imports();
+      List<Import> imports = intentOf(entries.get(i)).imports();
       if (!imports.isEmpty()) {
-        Import first = imports.getFirst();
-        sum += first.pin().w3() + first.name().publisher().w3() + first.name().label().length();
+        Name first = imports.get(0).name();
+        sum += first.publisher().w3() + first.label().length();
       }
     }
     loaded = sum;
   }
 
-  /** What the merge asks of them. */
-  void claims(List<Candidate> candidates) {
+  /** What it takes to make their calls. */
+  void calls(List<CheckedCut.Entry> entries, int from, int to) {
     long sum = 0;
-    for (int from = 0; from < candidates.size(); from += BATCH) {
-      int to = Math.min(candidates.size(), from + BATCH);
-      for (int i = from; i < to; i++) {
-        Candidate candidate = candidates.get(i);
-        sum += candidate.untilMs() + candidate.deposit().units() + candidate.demand().size();
-      }
-      for (int i = from; i < to; i++) {
-        Call call = candidates.get(i).call();
-        sum += call.id().w3() + call.payer().w3() + call.intent().window().fromMs();
-      }
+    for (int i = from; i < to; i++) {
+      Intent intent = intentOf(entries.get(i));
+      sum += intent.window().fromMs() + intent.program().w3() + intent.arguments().length();
+    }
+    for (int i = from; i < to; i++) {
+      sum += entries.get(i).authorized().parties().payer().w3();
     }
     loaded = sum;
+  }
+
+  private static Intent intentOf(CheckedCut.Entry entry) {
+    return entry.authorized().deployment().intent();
+  }
+
+  /** What the merge asks of them. */
+  void claims(List<Candidate> order, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      Candidate candidate = order.get(i);
+      sum += candidate.untilMs() + candidate.deposit().units() + candidate.demand().size();
+    }
+    for (int i = from; i < to; i++) {
+      Call call = order.get(i).call();
+      sum += call.id().w3() + call.payer().w3() + call.intent().window().fromMs();
+    }
+    loaded = sum;
+  }
+
+  /** What it takes to mark them as judged. It acts at each batch's first position. */
+  void verdicts(List<Candidate> order, int position, JudgedIds judged) {
+    if (position % BATCH == 0) {
+      int to = Math.min(order.size(), position + BATCH);
+      long sum = 0;
+      for (int i = position; i < to; i++) {
+        sum += order.get(i).id().w3() + order.get(i).deposit().units();
+      }
+      loaded = sum;
+      Prefetch cells = new Prefetch(BATCH);
+      for (int i = position; i < to; i++) {
+        judged.prefetch(order.get(i).id(), order.get(i).call().untilMs(), cells);
+      }
+      cells.flush();
+    }
   }
 
   /** What it takes to start them. */

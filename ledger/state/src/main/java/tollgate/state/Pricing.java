@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Instance;
 import tollgate.machine.Deposit;
 import tollgate.machine.KeptId;
 import tollgate.machine.Need;
@@ -18,7 +18,6 @@ import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Reserves;
 import tollgate.machine.value.Growth;
 import tollgate.merge.Demand;
-import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
@@ -112,21 +111,26 @@ final class Pricing {
     if (kept != null) {
       deposit = deposit.keeping(kept);
     }
-    List<Amount> demand = call.demand();
-    if (deposit.tokens() > 0) {
-      demand = new ArrayList<>(demand);
-      demand.add(new Amount(call.parties().payer(), deposit.tokens()));
+    return new Candidate(
+        call, need, ready, wanted, deposit, demandOf(call, deposit.tokens()), waited, origin);
+  }
+
+  private static Demand demandOf(Call call, long depositTokens) {
+    List<Instance.Claim> claims = call.instance().demand();
+    Demand.Builder demand = new Demand.Builder(claims.size());
+    for (int i = 0; i < claims.size(); i++) {
+      demand.add(claims.get(i).purse(), claims.get(i).amount());
+    }
+    if (depositTokens > 0) {
+      demand.add(call.payer(), depositTokens);
     }
     if (call.intent().isLimited()) {
-      demand =
-          Stream.concat(demand.stream(), Allowances.partsOf(call, deposit.tokens()).stream())
-              .toList();
+      demand.addAll(Allowances.partsOf(call, depositTokens));
     }
     if (call.drawsAssets()) {
-      Stream<Amount> parts = call.instance().assetDemand().stream().map(AssetDraws::partOf);
-      demand = Stream.concat(demand.stream(), parts).toList();
+      demand.addAll(call.instance().assetDemand().stream().map(AssetDraws::partOf).toList());
     }
-    return new Candidate(call, need, ready, wanted, deposit, Demand.of(demand), waited, origin);
+    return demand.build();
   }
 
   /** What it takes to remember the id of a call that is judged now, if that is not free. */
@@ -151,7 +155,9 @@ final class Pricing {
 
   private Deposit directDeposit(DirectCall call) {
     long units = call.depositUnits();
-    return new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
+    return units == 0
+        ? Deposit.NONE
+        : new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
   }
 
   /** Whether the ledger would take a candidate if it kept so many more units. */

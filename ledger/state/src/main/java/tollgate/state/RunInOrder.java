@@ -217,6 +217,7 @@ final class RunInOrder {
     Remainders remainders =
         new Remainders(order, rulings, merged.pricing().balances(), books.queue());
     for (int position = 0; position < order.size(); position++) {
+      new Lookahead().verdicts(order, position, books.judged());
       Candidate candidate = order.get(position);
       Ruling ruling = rulings.get(position);
       if (ruling == Ruling.Plain.CROWDED_OUT) {

@@ -37,7 +37,7 @@ final class DirectArguments {
                     && !Type.ADDRESS.admits(instance.valueOf(admin)))),
         Cause.ARGUMENTS,
         "a service's notice must be a Nat, and its admin an address");
-    Cost cost = direct.cost(arguments);
+    Cost cost = instance.program().costOf(direct, arguments);
     Refuse.atMost(cost.work(), ServiceLimits.WORK_MAX, "ticks of work for these arguments");
     return cost;
   }

@@ -1,11 +1,11 @@
 package tollgate.kernel.check;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tollgate.codec.Bytes;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -203,7 +203,7 @@ public final class Instance implements Instantiation {
     int suffix = publication.suffixParameter();
     String label = publication.label(arguments);
     if (suffix != Header.Publication.NO_SUFFIX
-        && label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES_MAX) {
+        && Encoder.sizeOfText(label) > Limits.LABEL_BYTES_MAX) {
       throw given.bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
     }
     return label;

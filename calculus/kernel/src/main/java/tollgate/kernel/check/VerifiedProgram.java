@@ -7,9 +7,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Header;
 import tollgate.kernel.Node;
 import tollgate.kernel.Position;
 import tollgate.kernel.Program;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Direct;
 
 /** A program whose proof holds. Only the {@link Checker} makes one. It is immutable. */
 public final class VerifiedProgram implements Verdict {
@@ -17,6 +20,10 @@ public final class VerifiedProgram implements Verdict {
   private final byte[] bytes;
   private final Hash hash;
   private final List<Node> sites;
+  private final long fixedFuel;
+
+  /** That of a direct call, if no argument changes it. */
+  private final @Nullable Cost fixedCost;
 
   /** Built on first use, since most programs that are checked never run. */
   private volatile @Nullable IdentityHashMap<Node, Integer> siteIndexes;
@@ -26,6 +33,14 @@ public final class VerifiedProgram implements Verdict {
     this.program = program;
     this.bytes = bytes;
     this.hash = Hash.of(bytes);
+    boolean isFixed =
+        program.fuel().terms().isEmpty()
+            && program.fuel().constant() <= Integer.MAX_VALUE
+            && program.header().draws().stream()
+                .noneMatch(it -> it.amount() instanceof Header.Amount.Fuel);
+    this.fixedFuel = isFixed ? program.fuel().constant() : -1;
+    Direct direct = program.direct();
+    this.fixedCost = direct != null && direct.loops().isEmpty() ? direct.cost(List.of()) : null;
   }
 
   public Program program() {
@@ -84,6 +99,16 @@ public final class VerifiedProgram implements Verdict {
     } catch (Refused e) {
       return e.at(Position.NONE);
     }
+  }
+
+  /** What every call's bound has beside its unwrapping, or -1 if only its arguments can tell. */
+  public long fixedFuel() {
+    return fixedFuel;
+  }
+
+  /** As {@link Direct#cost}, of its own direct code. */
+  Cost costOf(Direct direct, List<Data> arguments) {
+    return fixedCost != null ? fixedCost : direct.cost(arguments);
   }
 
   /** The {@link Instance#bound} alone, or 0 if the arguments give none. It checks no more. */

@@ -23,6 +23,17 @@ public final class Directory {
     public static ProgramSize of(VerifiedProgram program) {
       return new ProgramSize(program.hash().w0(), program.bytes().length);
     }
+
+    // A record's own two go through method handles, which stay calls.
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof ProgramSize it && id == it.id && bytes == it.bytes;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Long.hashCode(id) + bytes;
+    }
   }
 
   private final Pager pager;
