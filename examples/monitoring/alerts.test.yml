@@ -106,6 +106,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="TollgateNoSpareAtThisLoad"}', value: 1 }
 
+  - name: a burst is queued, and later the queue stays
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_age_seconds{instance="a"}', values: 0x20 }
+      - { series: 'tollgate_queued_ticks{instance="a"}', values: 0x5 90000000x2 0x2 90000000x8 }
+      - { series: 'tollgate_queued_bytes{instance="a"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="TollgateLongQueue"}', value: 1 }
+
   - name: two stop, and then the last two
     interval: 1m
     input_series:

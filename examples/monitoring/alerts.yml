@@ -31,6 +31,14 @@ groups:
         annotations:
           summary: One more validator out stalls the network, or slows it to a slow one's speed. Give the slow ones more cores, or quicker disks.
 
+      # A cut's work, or a quarter of the bytes at which doors turn calls away.
+      - alert: TollgateLongQueue
+        expr: quantile(0.5, tollgate_queued_ticks) > 8e6 or quantile(0.5, tollgate_queued_bytes) > 5e5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Final deployments have had to wait for their turn for minutes. Some service gets more calls than cuts can run, and doors answer busy to its heavy ones.
+
       - alert: TollgateValidatorsOut
         expr: min(tollgate_validators_out) > 0
         for: 10m

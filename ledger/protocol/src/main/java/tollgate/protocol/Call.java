@@ -8,8 +8,10 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.ServiceLimits;
 
 /** An intent that fits its verified program, and so has a demand. It need not be signed. */
 public final class Call {
@@ -44,11 +46,7 @@ public final class Call {
     this.payer = parties.payer();
     this.untilMs = intent.window().untilMs();
     this.argumentBytes = intent.arguments().length();
-    this.work =
-        direct == null
-            ? 0
-            : instance.directCost().work()
-                + Prices.outputTicks(direct.entry().signature().result());
+    this.work = direct == null ? 0 : workOf(direct, instance.directCost());
     this.names = namesOf(intent.imports(), caller, instance.labels());
   }
 
@@ -95,6 +93,26 @@ public final class Call {
     } catch (MalformedException _) {
       return 0;
     }
+  }
+
+  /** The same for its {@link #work}. Most programs' does not depend on their arguments. */
+  public static long workOf(Intent intent, VerifiedProgram program) {
+    Direct direct = program.program().direct();
+    if (direct == null) {
+      return 0;
+    }
+    try {
+      List<Data> arguments = direct.loops().isEmpty() ? List.of() : intent.readArguments();
+      boolean fits = direct.loops().isEmpty() || arguments.size() == direct.parameters().size();
+      Cost cost = fits ? direct.cost(arguments) : null;
+      return cost == null || cost.work() > ServiceLimits.WORK_MAX ? 0 : workOf(direct, cost);
+    } catch (MalformedException | ArithmeticException _) {
+      return 0;
+    }
+  }
+
+  private static long workOf(Direct direct, Cost cost) {
+    return cost.work() + Prices.outputTicks(direct.entry().signature().result());
   }
 
   public Hash id() {

@@ -27,8 +27,10 @@ public final class Packed {
 
   private final byte[] source;
   private final long[] rows;
+  private final long work;
 
-  private Packed(byte[] source, long[] rows) {
+  private Packed(byte[] source, long[] rows, long work) {
+    this.work = work;
     this.source = source;
     this.rows = rows;
   }
@@ -38,6 +40,7 @@ public final class Packed {
     private final byte[] source;
     private final long[] rows;
     private int end;
+    private long work;
 
     /** No one may change the bytes. */
     public Builder(byte[] source, int countMax) {
@@ -61,8 +64,13 @@ public final class Packed {
       end += WORDS;
     }
 
+    /** Counts the {@link Call#work} of one that was added. */
+    public void addWork(long ticks) {
+      work += ticks;
+    }
+
     public Packed build() {
-      return new Packed(source, end == rows.length ? rows : Arrays.copyOf(rows, end));
+      return new Packed(source, end == rows.length ? rows : Arrays.copyOf(rows, end), work);
     }
   }
 
@@ -73,6 +81,11 @@ public final class Packed {
 
   public int count() {
     return rows.length / WORDS;
+  }
+
+  /** The ticks that all of them declare, as far as their programs were known. */
+  public long work() {
+    return work;
   }
 
   public Hash id(int index) {

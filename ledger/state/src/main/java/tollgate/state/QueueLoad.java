@@ -20,4 +20,8 @@ public record QueueLoad(
 
   /** About a cut's work. */
   public static final long LONG_LINE_TICKS = 8_000_000;
+
+  public long bytes() {
+    return bytesByLane.values().stream().mapToLong(it -> it).sum();
+  }
 }

@@ -64,6 +64,14 @@ final class MetricsRoute {
     text.gauge("certified_height", "the last cut certified", status.height());
     text.gauge("age_seconds", "since the last certified cut", seconds(status.ageMs() * 1000));
     text.gauge("pending", "admitted deployments with no receipt yet", status.mempool());
+    text.gauge(
+        "queued_bytes",
+        "of deployments that are final, and wait for their turn",
+        status.queue().bytes());
+    text.gauge(
+        "queued_ticks",
+        "the work that those declare; a full cut has about 8 million",
+        status.queue().ticks());
     text.gauge("history_bytes", "receipts and checkpoints on disk", status.history().bytes());
     text.gauge("history_from_height", "the lowest height that is kept", status.history().low());
     text.gauge(

@@ -567,6 +567,7 @@ public final class Validator implements Network.Receiver {
         keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
+        lane.queue(),
         lane.conduct().heldBack(),
         isFollower() ? sourcesUnlinked : epoch.peers().unlinked(),
         spares(voting),

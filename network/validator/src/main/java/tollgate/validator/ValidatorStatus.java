@@ -7,6 +7,7 @@ import tollgate.consensus.Status;
 import tollgate.consensus.Warnings;
 import tollgate.crypto.Votes;
 import tollgate.protocol.Checkpoint;
+import tollgate.state.QueueLoad;
 import tollgate.state.StorageUse;
 import tollgate.validator.feed.SourceState;
 import tollgate.validator.history.Coverage;
@@ -23,6 +24,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param consensus absent while the validator loads its snapshot
  * @param history the receipts that it can answer for
  * @param mempool how many admitted deployments await a receipt
+ * @param queue what the last cut that it ran left waiting in the ledger
  * @param unlinked the other validators that it, or a follower's source, has no link to
  * @param spares how many more members can fail at the present load, if it can tell
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
@@ -43,6 +45,7 @@ public record ValidatorStatus(
     Coverage history,
     long snapshotHeight,
     int mempool,
+    QueueLoad queue,
     List<Integer> heldBackLanes,
     List<Integer> unlinked,
     Optional<Long> spares,

@@ -38,6 +38,7 @@ final class Bookkeeper {
   // two.
   private final List<Claim> arrived = new ArrayList<>(BATCH);
   private final int[] arrivedLanes = new int[BATCH];
+  private long arrivedWork;
   private boolean isEntryDue;
 
   /** The payers of what has not run in its own cut. The ledger may only have delayed it. */
@@ -55,6 +56,7 @@ final class Bookkeeper {
   /** An entry whose window has closed may be an old one, sent again to burden its payer. */
   void onOthersBlock(CheckedBlock block) {
     Packed entries = block.entries();
+    arrivedWork += entries.work();
     for (int i = 0; i < block.count(); i++) {
       if (entries.untilMs(i) >= executor.executedTimeMs()) {
         arrivedLanes[arrived.size()] = block.lane();
@@ -80,6 +82,8 @@ final class Bookkeeper {
     gate.shares.prefetch(arrived, Claim::payer);
     gate.clock.holdFor(
         () -> {
+          gate.queueRoom.onEntered(arrivedWork, /* isOurs= */ false);
+          arrivedWork = 0;
           for (int i = 0; i < arrived.size(); i++) {
             gate.onEntered(arrived.get(i), arrivedLanes[i]);
           }
@@ -129,9 +133,12 @@ final class Bookkeeper {
         takeReceipts(receipts.subList(from, Math.min(receipts.size(), from + BATCH)));
       }
       int entryCount = 0;
+      long work = 0;
       for (CheckedBlock block : cut.blocks()) {
         entryCount += block.count();
+        work += block.entries().work();
       }
+      gate.queueRoom.onCut(work, cut.applied().queue());
       if (landedCount != entryCount) {
         cut.blocks().forEach(this::takeEntries);
       }

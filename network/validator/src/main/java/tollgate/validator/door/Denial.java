@@ -32,6 +32,14 @@ enum Denial {
       Count.DENIED_BACKLOG,
       Reason.BUSY,
       "many deployments of its payer are final and wait for their turn; try again shortly"),
+  WORK(
+      Count.DENIED_WORK,
+      Reason.BUSY,
+      "it declares much work, and a second or more of that waits ahead of it; try again shortly"),
+  LINE(
+      Count.DENIED_WORK,
+      Reason.BUSY,
+      "too many calls are final and wait for the contract that it calls; try again later"),
   DISK(
       Count.DENIED_DISK,
       Reason.BUSY,

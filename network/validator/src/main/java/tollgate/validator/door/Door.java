@@ -57,6 +57,8 @@ public final class Door {
           Denial.UNHEARD,
           Denial.CROWDED,
           Denial.PAYER_QUEUED,
+          Denial.WORK,
+          Denial.LINE,
           Denial.DISK,
           Denial.IDS);
 
@@ -219,7 +221,8 @@ public final class Door {
     }
     return gate.isUnderWay(claim.id())
         ? Optional.empty()
-        : gate.denialOfCheck(claim, submission.source());
+        : lane.denialByQueue(submission, claim)
+            .or(() -> gate.denialOfCheck(claim, submission.source()));
   }
 
   private boolean hasDiskFor(Submission submission, long bound) {

@@ -41,6 +41,7 @@ final class Gate {
   final Backlog backlog;
   final Connections connections;
   final Overdrafts overdrafts;
+  final QueueRoom queueRoom;
   private final int self;
   private final int lanes;
   private final LongSupplier lateMicros;
@@ -73,6 +74,7 @@ final class Gate {
     this.shares = new Shares(clock);
     this.connections = new Connections(clock, lanes);
     this.overdrafts = new Overdrafts(clock);
+    this.queueRoom = new QueueRoom(clock, self, lanes);
     this.backlog = new Backlog(clock, lanes);
     this.spare = new SpareRoom(clock, this::isEasy);
     this.pauses = new Pauses(host, lanes);
@@ -273,7 +275,8 @@ final class Gate {
 
   /**
    * The same for one that the cut had no time for. It keeps its room until {@link #onDequeued}, so
-   * the ledger's queue counts as backlog.
+   * a short queue in the ledger counts as backlog, by rank. A long one is for the {@link
+   * QueueRoom}.
    */
   Optional<Claim> onQueued(Hash id) {
     int row = flights.open(id);

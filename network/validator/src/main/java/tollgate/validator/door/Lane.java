@@ -13,10 +13,13 @@ import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Dropped;
 import tollgate.state.Ledger;
+import tollgate.state.QueueLoad;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.answer.Unavailable.Reason;
 import tollgate.validator.execution.CheckedBlock;
@@ -38,6 +41,9 @@ public final class Lane {
    * clients who fail over while the network stalls do not fill every lane with copies.
    */
   static final int DEFERRED_CUTS = 12;
+
+  /** Longer arguments are not decoded on the loop. */
+  private static final int SCREENED_ARGUMENT_BYTES_MAX = 1 << 10;
 
   private static final int SWEEP_HEIGHTS = 64;
 
@@ -156,6 +162,11 @@ public final class Lane {
 
   public boolean hasBlockIn(Executed cut) {
     return cut.hasBlockOf(self);
+  }
+
+  /** What the last cut left waiting in the ledger. */
+  public QueueLoad queue() {
+    return gate.queueRoom.queue();
   }
 
   public int pendingCount() {
@@ -282,16 +293,39 @@ public final class Lane {
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
-  private Optional<Denial> denialOf(Claim claim, long source, long pausedMicros) {
-    return gate.isUnderWay(claim.id())
-        ? Optional.empty()
-        : gate.denialOf(claim, source, pausedMicros);
+  private Optional<Denial> denialOf(Claim claim, Pending pending, long source, long pausedMicros) {
+    if (gate.isUnderWay(claim.id())) {
+      return Optional.empty();
+    }
+    Optional<Denial> denial =
+        gate.queueRoom.isShort()
+            ? gate.queueRoom.denialOf(
+                pending.byHash.deployment().intent().imports(),
+                pending.program,
+                pending.work,
+                gate.shares.rankOf(claim))
+            : Optional.empty();
+    return denial.isPresent() ? denial : gate.denialOf(claim, source, pausedMicros);
+  }
+
+  /** What the ledger's queue says of one that has yet to be checked. */
+  Optional<Denial> denialByQueue(Submission submission, Claim claim) {
+    if (!gate.queueRoom.isShort() || submission.known().isEmpty()) {
+      return Optional.empty();
+    }
+    Intent intent = submission.deployment().intent();
+    VerifiedProgram program = submission.known().get();
+    long work =
+        intent.arguments().length() > SCREENED_ARGUMENT_BYTES_MAX
+            ? 0
+            : Call.workOf(intent, program);
+    return gate.queueRoom.denialOf(intent.imports(), program, work, gate.shares.rankOf(claim));
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
   Optional<Denial> admit(Submission submission, Pending pending) {
     Claim claim = claimOf(submission, pending.fuel);
-    Optional<Denial> denial = denialOf(claim, submission.source(), 0);
+    Optional<Denial> denial = denialOf(claim, pending, submission.source(), 0);
     if (denial.isPresent()) {
       return denial;
     }
@@ -328,7 +362,7 @@ public final class Lane {
     }
     Claim claim = claimOf(submission, pending.fuel);
     Optional<Denial> denial =
-        denialOf(claim, submission.source(), loop.nowMicros() - pending.admittedMicros);
+        denialOf(claim, pending, submission.source(), loop.nowMicros() - pending.admittedMicros);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       mempool.withdraw(pending, denial.get().answer);
@@ -343,6 +377,7 @@ public final class Lane {
       mempool.defer(pending, executor.finalHeight() + DEFERRED_CUTS);
     } else {
       gate.onEntered(claim, self);
+      gate.queueRoom.onEntered(pending.work, /* isOurs= */ true);
       mempool.sponsor(pending);
       mempool.queue(pending);
     }

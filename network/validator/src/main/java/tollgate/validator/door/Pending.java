@@ -13,6 +13,7 @@ final class Pending {
   final Authorized byHash;
   final VerifiedProgram program;
   final long fuel;
+  final long work;
   final long submittedMicros;
   long admittedMicros;
   long proposedMicros;
@@ -37,6 +38,7 @@ final class Pending {
   Pending(Entry entry, VerifiedProgram program, Submission submission) {
     this.program = program;
     this.fuel = entry.bound();
+    this.work = entry.work();
     this.submittedMicros = submission.submittedMicros();
     if (entry.attached() == null) {
       this.byHash = entry.authorized();
@@ -44,7 +46,7 @@ final class Pending {
     } else {
       this.byHash = entry.authorized().withoutProgram();
       Bytes bytes = Bytes.wrap(byHash.deployment().toBytes());
-      this.withoutProgram = new Form(new Entry(byHash, null, bytes.length(), fuel), bytes);
+      this.withoutProgram = new Form(new Entry(byHash, null, bytes.length(), fuel, work), bytes);
     }
   }
 
@@ -69,6 +71,7 @@ final class Pending {
     byte[] bytes = whole.deployment().toBytes();
     return bytes.length > Deployment.BYTES_MAX
         ? Optional.empty()
-        : Optional.of(new Form(new Entry(whole, program, bytes.length, fuel), Bytes.wrap(bytes)));
+        : Optional.of(
+            new Form(new Entry(whole, program, bytes.length, fuel, work), Bytes.wrap(bytes)));
   }
 }

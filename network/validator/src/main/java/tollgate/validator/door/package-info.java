@@ -8,6 +8,7 @@
  *   <li>{@code Shares} ranks a deployment by its payer's load over its weight. It enters if its
  *       rank has room in the {@code Backlog} and, if it is dear or past its payer's share, in the
  *       {@code SpareRoom}. A worse rank never takes room from a better.
+ *   <li>A call must also find room in the ledger's queue, of which the {@code QueueRoom} knows.
  *   <li>Dear deployments take {@code Pauses}, to hear of other doors' first. At a flooded door,
  *       {@code Connections} puts those last whose checks fail.
  *   <li>Costs are modelled, and time is the loop's, so a simulation replays exactly.

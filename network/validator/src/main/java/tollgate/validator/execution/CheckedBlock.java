@@ -77,6 +77,7 @@ public final class CheckedBlock {
       Entry entry = entries.get(from + i);
       if (entry != null) {
         valid.add(entry.authorized(), payload.offset(i), payload.length(i), entry.bound());
+        valid.addWork(entry.work());
       }
     }
     Packed packed = valid.build();

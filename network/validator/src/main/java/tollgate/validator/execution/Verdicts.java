@@ -165,7 +165,12 @@ public final class Verdicts {
         entry.attached() != null ? entry.attached() : kept.apply(intent.program()).orElse(null);
     return program == null
         ? entry
-        : new Entry(entry.authorized(), entry.attached(), bytes, Call.boundOf(intent, program));
+        : new Entry(
+            entry.authorized(),
+            entry.attached(),
+            bytes,
+            Call.boundOf(intent, program),
+            Call.workOf(intent, program));
   }
 
   private Verdict<Entry> withProgram(Verdict<Authorized> signed, int bytes) {

@@ -9,6 +9,7 @@ public enum Count {
   DENIED_BACKLOG("submissions turned away because the network has a backlog"),
   DENIED_LAGGING("submissions turned away because a quorum is well ahead of this validator"),
   DENIED_CROWDED("calls turned away because too many wait for a name to be published"),
+  DENIED_WORK("calls turned away because too much is queued in the ledger ahead of them"),
   DENIED_DISK("submissions turned away because the files grow too fast for the disk"),
   DENIED_QUEUE_FULL("submissions turned away because a queue here was full"),
   DENIED_SHARE("submissions, dear or past their payer's share, turned away for want of spare room"),

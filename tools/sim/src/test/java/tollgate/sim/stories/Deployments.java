@@ -90,6 +90,12 @@ final class Deployments {
     return sign(intent, program, user);
   }
 
+  /** The same for one that also takes the user's other purse. */
+  Deployment callWithWallet(Bytes program, int user, Import callee, Window window) {
+    Intent.Builder intent = intent(program, user, window).purse(DevelopmentPurses.purse(user, 1));
+    return sign(intent.importing(callee), program, user);
+  }
+
   private Intent.Builder intent(Bytes program, int user, Window window) {
     return Intent.builder(Cluster.DOMAIN, Hash.of(program.array()), window, nonce++)
         .signer(DevelopmentPurses.key(user).publicKey())
