@@ -1,8 +1,9 @@
 package tollgate.validator;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.ReceiptTree;
@@ -26,11 +27,22 @@ public record CertifiedCut(
   }
 
   static List<LaneUse> lanesOf(List<CheckedBlock> blocks) {
-    Map<Integer, LaneUse> byLane = new TreeMap<>();
+    int lanes = 0;
     for (CheckedBlock block : blocks) {
-      byLane.merge(
-          block.lane(), new LaneUse(block.lane(), 1, block.count(), block.bytes()), LaneUse::plus);
+      lanes = Math.max(lanes, block.lane() + 1);
     }
-    return List.copyOf(byLane.values());
+    @Nullable LaneUse[] byLane = new LaneUse[lanes];
+    for (CheckedBlock block : blocks) {
+      LaneUse more = new LaneUse(block.lane(), 1, block.count(), block.bytes());
+      LaneUse earlier = byLane[block.lane()];
+      byLane[block.lane()] = earlier == null ? more : earlier.plus(more);
+    }
+    List<LaneUse> uses = new ArrayList<>(Math.min(lanes, blocks.size()));
+    for (LaneUse use : byLane) {
+      if (use != null) {
+        uses.add(use);
+      }
+    }
+    return Collections.unmodifiableList(uses);
   }
 }

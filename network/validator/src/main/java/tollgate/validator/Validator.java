@@ -657,7 +657,12 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
     epoch.tick();
     lasting.clearing().tick();
-    readiness.tick(status().forOperators(phase()));
+    readiness.tick(
+        ValidatorStatus.forOperators(
+            phase(),
+            epoch.recovery.isChecked(),
+            lasting.cuts().isSeeking(),
+            readiness.awaitsDisk()));
   }
 
   /** Whether it has left the committee, and cannot count on catching up. */

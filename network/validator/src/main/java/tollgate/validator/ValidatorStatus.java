@@ -71,6 +71,11 @@ public record ValidatorStatus(
    * What operators are told. They take others out once it is ready, so it must be sound by then.
    */
   public Phase forOperators(Phase serving) {
+    return forOperators(serving, isStateChecked, isSeekingCuts, awaitsDisk);
+  }
+
+  static Phase forOperators(
+      Phase serving, boolean isStateChecked, boolean isSeekingCuts, boolean awaitsDisk) {
     return serving == Phase.READY && (!isStateChecked || isSeekingCuts || awaitsDisk)
         ? Phase.FILLING
         : serving;

@@ -23,6 +23,7 @@ public final class LaneConduct {
   private final Loop loop;
   private final Metrics metrics;
   private final long[] heldUntilMicros;
+  private boolean hasHeldAny;
 
   public LaneConduct(Loop loop, int lanes, Metrics metrics) {
     this.loop = loop;
@@ -32,11 +33,14 @@ public final class LaneConduct {
   }
 
   public boolean isHeldBack(int lane) {
-    return heldUntilMicros[lane] > loop.nowMicros();
+    return hasHeldAny && heldUntilMicros[lane] > loop.nowMicros();
   }
 
   public List<Integer> heldBack() {
-    return IntStream.range(0, heldUntilMicros.length).filter(this::isHeldBack).boxed().toList();
+    return IntStream.range(0, hasHeldAny ? heldUntilMicros.length : 0)
+        .filter(this::isHeldBack)
+        .boxed()
+        .toList();
   }
 
   public void onChecked(CheckedBlock block) {
@@ -47,6 +51,7 @@ public final class LaneConduct {
       LOG.log(WARNING, "holding back lane " + block.lane() + ", which ships invalid entries");
       metrics.count(Count.LANES_HELD_BACK);
     }
+    hasHeldAny = true;
     heldUntilMicros[block.lane()] = loop.nowMicros() + HOLD_MICROS;
   }
 }
