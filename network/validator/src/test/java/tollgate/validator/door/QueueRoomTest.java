@@ -25,7 +25,8 @@ class QueueRoomTest {
   private static final long HEAVY = 1_800_000;
   private static final long LONG = 100 * QueueLoad.LONG_LINE_TICKS;
   private static final long MIB = 1 << 20;
-  private static final VerifiedProgram CALL =
+
+  private final VerifiedProgram call =
       Prover.prove(
               "purse w\nimport service s from \"s.rho\"\natomic as w { s.m() }",
               Options.DEFAULT.withImports(
@@ -42,7 +43,7 @@ class QueueRoomTest {
 
     assertThat(denialOf(BUSY, LIGHT)).contains(Denial.LINE);
     assertThat(denialOf(QUIET, LIGHT)).isEmpty();
-    assertThat(room.denialOf(List.of(), CALL, LIGHT, 1)).isEmpty();
+    assertThat(room.denialOf(List.of(), call, LIGHT, 1)).isEmpty();
   }
 
   @Test
@@ -70,6 +71,6 @@ class QueueRoomTest {
   }
 
   private Optional<Denial> denialOf(Hash service, long ticks) {
-    return room.denialOf(List.of(new Import(Hash.ZERO, "s", service)), CALL, ticks, 1);
+    return room.denialOf(List.of(new Import(Hash.ZERO, "s", service)), call, ticks, 1);
   }
 }
