@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.Digests;
 
 /**
  * The shape and hashing of the tree under the state root, which depend on its contents alone.
@@ -57,6 +58,11 @@ public final class StateTree {
    */
   public static Hash purseKey(Hash address) {
     return address.hashed();
+  }
+
+  /** The same for many, sooner. */
+  public static Hash[] purseKeys(List<Hash> addresses) {
+    return Digests.ofEach(addresses.size(), (message, i) -> message.hash(addresses.get(i)));
   }
 
   /** The state root over the leaf where a key belongs, under one of the root's children. */

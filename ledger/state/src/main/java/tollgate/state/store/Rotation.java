@@ -60,7 +60,9 @@ final class Rotation {
       }
       step.written.attach(digit, done);
       step.written.date(digit, live.changedHeightOf(digit));
-      Hasher.ofThisThread().describe(step.written, digit, done, done.summary());
+      Hasher hasher = new Hasher();
+      hasher.describe(step.written, digit, done, done.summary(), 0);
+      hasher.finish();
     } else if (log.end() >= stopAtOffset) {
       return false;
     } else {
