@@ -45,8 +45,14 @@ public final class Signatures {
     return valid;
   }
 
-  /** Races the vectors against the library. It needs the module {@code jdk.incubator.vector}. */
-  public static final class Trial implements VectorTrial {
+  /**
+   * Races the vectors against the library. They are a hundred times slower until they are compiled,
+   * and on some processors always slower. It needs the module {@code jdk.incubator.vector}.
+   */
+  public static final class Trial {
+    /** The code that runs once a group needs thousands of runs to be compiled. */
+    private static final long RUN_NANOS = 4_000_000;
+
     private final List<Signed> samples =
         IntStream.range(0, FieldVector.LANES).mapToObj(Trial::sample).toList();
     private final VectorVerifier vectors = new VectorVerifier();
@@ -55,7 +61,7 @@ public final class Signatures {
         samples.stream().map(sample -> sample.key().bytes().array()).toArray(byte[][]::new);
     private Timings best = Timings.UNKNOWN;
 
-    @Override
+    /** Runs both for a few milliseconds, and from now on uses whichever has had the best time. */
     public void run() {
       long begun = System.nanoTime();
       long tablesNanos = best.tablesNanos();
@@ -83,7 +89,7 @@ public final class Signatures {
       inUse = isWon() ? best : null;
     }
 
-    @Override
+    /** Whether the vectors have been the quicker, which they are not until they are compiled. */
     public boolean isWon() {
       return !best.equals(Timings.UNKNOWN) && best.areTablesWorthMaking(samples.size(), 0);
     }

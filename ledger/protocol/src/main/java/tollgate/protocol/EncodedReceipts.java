@@ -20,7 +20,7 @@ import tollgate.codec.Workers;
  * have left the processor's cache.
  */
 public final class EncodedReceipts extends AbstractList<Receipt> implements RandomAccess {
-  private static final int RECEIPTS_IN_A_RUN = 64;
+  private static final int RECEIPTS_IN_A_RUN = 32;
   private static final int USUAL_BYTES_MAX = 448;
 
   private final @Nullable List<Receipt> receipts;
@@ -32,6 +32,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   private static final class Run {
     private static final int WORDS = Hash.BYTES / Long.BYTES;
 
+    final Hash[] leaves;
     final Hash[] programs;
 
     // Where each begins, and where the last ends.
@@ -39,19 +40,20 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     final int[] keyStarts;
 
     byte[] bytes = {};
-    Hash[] leaves = {};
 
     /** Of each its id, and then its topics. */
     long[] keys;
 
     Run(int count) {
+      leaves = new Hash[count];
       programs = new Hash[count];
       starts = new int[count + 1];
       keyStarts = new int[count + 1];
       keys = new long[5 * WORDS * count];
     }
 
-    void note(int index, Receipt receipt, int sizeBytes) {
+    void note(int index, Receipt receipt, Hash leaf, int sizeBytes) {
+      leaves[index] = leaf;
       programs[index] = receipt.program();
       starts[index + 1] = starts[index] + sizeBytes;
       List<Hash> topics = Topics.of(receipt);
@@ -64,12 +66,6 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
       for (int i = 0; i < topics.size(); i++) {
         topics.get(i).write(keys, at + WORDS * (1 + i));
       }
-    }
-
-    /** Once all are noted. */
-    void finish(byte[] encoded) {
-      bytes = encoded;
-      leaves = ReceiptTree.leaves(encoded, starts);
     }
 
     void forEachKey(int firstIndex, ObjIntConsumer<Hash> action) {
@@ -104,13 +100,13 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     for (int number = 0; number < runs.length; number++) {
       Run run = new Run(countIn(number));
       int start = in.position();
-      for (int i = 0; i < countIn(number); i++) {
+      for (int i = 0; i < run.leaves.length; i++) {
         int from = in.position();
         Receipt receipt = Receipt.decode(in);
         read[number * RECEIPTS_IN_A_RUN + i] = receipt;
-        run.note(i, receipt, in.position() - from);
+        run.note(i, receipt, in.hashSince(from, ReceiptTree.LEAF_TAG), in.position() - from);
       }
-      run.finish(Arrays.copyOfRange(encoded, start, in.position()));
+      run.bytes = Arrays.copyOfRange(encoded, start, in.position());
       runs[number] = run;
     }
     in.finish();
@@ -219,12 +215,15 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
 
   private Run encodeRun(List<Receipt> all, int number) {
     Run run = new Run(countIn(number));
-    Encoder out = new Encoder(USUAL_BYTES_MAX * countIn(number));
-    for (int i = 0; i < countIn(number); i++) {
+    Encoder out = new Encoder(USUAL_BYTES_MAX * run.leaves.length);
+    Encoder leaf = new Encoder(USUAL_BYTES_MAX);
+    for (int i = 0; i < run.leaves.length; i++) {
       Receipt receipt = all.get(number * RECEIPTS_IN_A_RUN + i);
-      run.note(i, receipt, receipt.encode(out).size() - run.starts[i]);
+      Hash hash = receipt.encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
+      run.note(i, receipt, hash, leaf.size() - 1);
+      leaf.writeTo((bytes, length) -> out.raw(bytes, 1, length - 1));
     }
-    out.writeTo((bytes, _) -> run.finish(bytes));
+    out.writeTo((bytes, _) -> run.bytes = bytes);
     return run;
   }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
-import tollgate.crypto.Digests;
 
 /**
  * One cut's step of the receipts root. The cut's receipts are paired level by level, an odd one
@@ -14,13 +13,11 @@ import tollgate.crypto.Digests;
  * all receipts so far, and a cut with none leaves it unchanged. The genesis root is zero.
  */
 public final class ReceiptTree {
-  private static final int LEAF_TAG = 'R';
+  static final int LEAF_TAG = 'R';
   private static final int JOIN_TAG = 'J';
 
   /** A narrower level takes less time than waking another thread. */
   private static final int SHARED_LEVEL_MIN = 1024;
-
-  private static final int JOINS_IN_A_JOB = 128;
 
   private final Hash previousRoot;
   private final List<Hash[]> levels = new ArrayList<>();
@@ -65,11 +62,8 @@ public final class ReceiptTree {
     return previousRoot;
   }
 
-  /** Of some encoded receipts in a row, given where each begins and where the last ends. */
-  public static Hash[] leaves(byte[] bytes, int[] starts) {
-    return Digests.ofEach(
-        starts.length - 1,
-        (out, i) -> out.u8(LEAF_TAG).raw(bytes, starts[i], starts[i + 1] - starts[i]));
+  public static Hash leaf(byte[] bytes, int from, int length) {
+    return Encoder.hashOf(out -> out.u8(LEAF_TAG).raw(bytes, from, length));
   }
 
   public static Hash leaf(byte[] encodedReceipt) {
@@ -96,24 +90,16 @@ public final class ReceiptTree {
   }
 
   static Hash join(Hash left, Hash right) {
-    return Encoder.hashOf(out -> writeJoin(left, right, out));
-  }
-
-  private static void writeJoin(Hash left, Hash right, Encoder out) {
-    out.u8(JOIN_TAG).hash(left).hash(right);
+    return Encoder.hashOf(out -> out.u8(JOIN_TAG).hash(left).hash(right));
   }
 
   private static Hash[] above(Hash[] level, Workers workers) {
     Hash[] parents = new Hash[(level.length + 1) / 2];
-    parents[parents.length - 1] = level[level.length - 1];
-    workers.forEachRange(
-        level.length / 2,
-        JOINS_IN_A_JOB,
-        (from, to) ->
-            Digests.ofEach(
-                to - from,
-                (out, i) -> writeJoin(level[2 * (from + i)], level[2 * (from + i) + 1], out),
-                (hash, i) -> parents[from + i] = Hash.read(hash, 0)));
+    workers.forEachSmall(
+        parents.length,
+        i ->
+            parents[i] =
+                2 * i + 1 < level.length ? join(level[2 * i], level[2 * i + 1]) : level[2 * i]);
     return parents;
   }
 }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.crypto.Digests;
 
 /**
  * The shape and hashing of the tree under the state root, which depend on its contents alone.
@@ -58,11 +57,6 @@ public final class StateTree {
    */
   public static Hash purseKey(Hash address) {
     return address.hashed();
-  }
-
-  /** The same for many, sooner. */
-  public static Hash[] purseKeys(List<Hash> addresses) {
-    return Digests.ofEach(addresses.size(), (message, i) -> message.hash(addresses.get(i)));
   }
 
   /** The state root over the leaf where a key belongs, under one of the root's children. */

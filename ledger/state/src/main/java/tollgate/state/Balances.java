@@ -18,7 +18,6 @@ import tollgate.state.store.Store;
  */
 public final class Balances implements Purses {
   private static final int PURSES_FOR_EACH_DEPLOYMENT = 3;
-  private static final int KEYS_IN_A_JOB = 256;
 
   private final Store store;
   private final Workers workers;
@@ -159,12 +158,7 @@ public final class Balances implements Purses {
       keys = Arrays.copyOf(keys, 2 * purses.size());
       balances = Arrays.copyOf(balances, keys.length);
     }
-    workers.forEachRange(
-        purses.size() - first,
-        KEYS_IN_A_JOB,
-        (from, to) -> {
-          Hash[] some = StateTree.purseKeys(purses.subList(first + from, first + to));
-          System.arraycopy(some, 0, keys, first + from, some.length);
-        });
+    workers.forEachSmall(
+        purses.size() - first, i -> keys[first + i] = StateTree.purseKey(purses.get(first + i)));
   }
 }

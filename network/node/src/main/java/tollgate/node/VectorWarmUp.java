@@ -4,15 +4,9 @@ import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
-import java.util.List;
-import tollgate.crypto.Digests;
 import tollgate.crypto.Signatures;
-import tollgate.crypto.VectorTrial;
 
-/**
- * Gets the vector code for signatures and hashes compiled, off every client's path, and so into
- * use.
- */
+/** Gets the vector code for signatures compiled, off every client's path, and so into use. */
 final class VectorWarmUp {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
 
@@ -36,36 +30,31 @@ final class VectorWarmUp {
     }
     try {
       loadModule();
-      race(
-          Digests.Trial.canWin()
-              ? List.of(new Signatures.Trial(), new Digests.Trial())
-              : List.of(new Signatures.Trial()));
+      race(new Signatures.Trial());
     } catch (ReflectiveOperationException e) {
       LOG.log(Level.WARNING, "signatures are verified one by one, without the Vector API: " + e);
     }
   }
 
   /** A narrow win can be undone by the library's next time, so later trials go on regardless. */
-  private static void race(List<VectorTrial> trials) throws InterruptedException {
+  private static void race(Signatures.Trial trial) throws InterruptedException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    for (VectorTrial trial : trials) {
-      runUntilWon(trial, threads);
-      LOG.log(
-          Level.INFO,
-          "%s after %d ms of warming up: %s"
-              .formatted(
-                  trial.isWon() ? "vectors are in use" : "vectors are not in use",
-                  threads.getCurrentThreadCpuTime() / 1_000_000,
-                  trial));
-    }
+    runUntilWon(trial, threads);
+    LOG.log(
+        Level.INFO,
+        "%s after %d ms of warming up: %s"
+            .formatted(
+                trial.isWon() ? "vectors are in use" : "vectors are not in use",
+                threads.getCurrentThreadCpuTime() / 1_000_000,
+                trial));
     for (int i = 0; i < LATER_TRIALS; i++) {
       Thread.sleep(LATER_PAUSE);
-      trials.forEach(trial -> runUntilWon(trial, threads));
+      runUntilWon(trial, threads);
     }
   }
 
   /** It does not pause, since a busy compiler drops code that has gone quiet. */
-  private static void runUntilWon(VectorTrial trial, ThreadMXBean threads) {
+  private static void runUntilWon(Signatures.Trial trial, ThreadMXBean threads) {
     while (threads.getCurrentThreadCpuTime() < TRYING_MAX.toNanos()) {
       trial.run();
       if (trial.isWon()) {

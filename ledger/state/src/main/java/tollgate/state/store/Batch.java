@@ -7,14 +7,11 @@ import tollgate.codec.Workers;
 
 /**
  * Many keys to read or change at once. They are cut into subtrees, each small enough to be fetched,
- * changed and hashed while it is in the processor's cache. Subtrees share nothing, so a few in a
- * row are a job for any thread.
+ * changed and hashed while it is in the processor's cache. Subtrees share nothing, so each is a job
+ * for any thread.
  */
 record Batch(Tree tree, Cache cache, SortedKeys keys) {
-  /**
-   * How many keys a subtree should have at most and a job at least, and how many paths are walked
-   * in step.
-   */
+  /** How many keys a subtree should have, and how many paths are walked in step. */
   private static final int KEYS_MAX = 128;
 
   /** A branch, and the range of the keys that lie below it. */
@@ -34,47 +31,26 @@ record Batch(Tree tree, Cache cache, SortedKeys keys) {
 
   /** The same on this thread, in a writable branch that is above all the keys. It ends hashed. */
   void changeBelow(Branch top, int topDepth, ObjIntConsumer<Page> change) {
-    Hasher hasher = new Hasher();
-    walk(new Subtree(top, topDepth, 0, keys.size()), newWalk(true), change);
-    tree.refresh(top, topDepth + 1, hasher);
-    hasher.finish();
+    visit(new Subtree(top, topDepth, 0, keys.size()), true, change);
+    tree.refresh(top, topDepth + 1, Hasher.ofThisThread());
   }
 
   private void visit(
       Branch root, boolean isToChange, Workers workers, ObjIntConsumer<Page> visitor) {
     List<Subtree> subtrees = new ArrayList<>();
     divide(new Subtree(root, Section.ROOT_DEPTH, 0, keys.size()), isToChange, subtrees);
-    List<List<Subtree>> jobs = new ArrayList<>();
-    for (int first = 0, last = 0; last < subtrees.size(); last++) {
-      if (subtrees.get(last).to - subtrees.get(first).from >= KEYS_MAX
-          || last == subtrees.size() - 1) {
-        jobs.add(subtrees.subList(first, last + 1));
-        first = last + 1;
-      }
-    }
-    workers.forEach(jobs.size(), i -> visit(jobs.get(i), isToChange, visitor));
+    workers.forEach(subtrees.size(), i -> visit(subtrees.get(i), isToChange, visitor));
   }
 
-  private void visit(List<Subtree> job, boolean isToChange, ObjIntConsumer<Page> visitor) {
-    Walk walk = newWalk(isToChange);
-    Hasher hasher = new Hasher();
-    for (Subtree subtree : job) {
-      walk(subtree, walk, visitor);
-      // What the root says of its children stays as of the last commit.
-      if (isToChange && subtree.depth != Section.ROOT_DEPTH) {
-        tree.refresh(subtree.top, subtree.depth + 1, hasher);
-      }
-    }
-    hasher.finish();
-  }
-
-  private Walk newWalk(boolean isToChange) {
-    return new Walk(tree, cache, keys, Math.min(KEYS_MAX, keys.size()), isToChange);
-  }
-
-  private static void walk(Subtree subtree, Walk walk, ObjIntConsumer<Page> visitor) {
+  private void visit(Subtree subtree, boolean isToChange, ObjIntConsumer<Page> visitor) {
+    int keysMax = Math.min(KEYS_MAX, subtree.to - subtree.from);
+    Walk walk = new Walk(tree, cache, keys, keysMax, isToChange);
     for (int from = subtree.from; from < subtree.to; from += KEYS_MAX) {
       walk.visit(subtree.top, subtree.depth, from, Math.min(subtree.to, from + KEYS_MAX), visitor);
+    }
+    // What the root says of its children stays as of the last commit.
+    if (isToChange && subtree.depth != Section.ROOT_DEPTH) {
+      tree.refresh(subtree.top, subtree.depth + 1, Hasher.ofThisThread());
     }
   }
 

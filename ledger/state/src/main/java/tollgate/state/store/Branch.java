@@ -100,7 +100,7 @@ final class Branch extends Node {
   Branch branchAt(int digit, NodeLog log) {
     Node node = peek(digit, log);
     if (node instanceof Page page) {
-      return Hasher.branchOf(page, changedHeightOf(digit));
+      return Hasher.ofThisThread().branchOf(page, changedHeightOf(digit));
     }
     return node instanceof Branch branch ? branch : new Branch();
   }

@@ -1,12 +1,9 @@
 package tollgate.state.store;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.crypto.Digests;
 
 /**
  * One entry, as it lies in a page. A purse's is its key and its balance. A record's piece is its
@@ -30,41 +27,24 @@ record Entry(byte[] bytes, @Nullable Payload payload) {
   }
 
   static Entry ofPiece(Hash key, byte[] blob) {
-    Entry entry =
-        unhashed(key, blob.length, (to, at) -> System.arraycopy(blob, 0, to, at, blob.length));
-    hashAll(List.of(entry));
-    return entry;
+    return ofPiece(key, blob.length, (to, at) -> System.arraycopy(blob, 0, to, at, blob.length));
   }
 
-  /** Of a blob that is yet to be written, at an offset of an array. It awaits {@link #hashAll}. */
-  static Entry unhashed(Hash key, int blobBytes, ObjIntConsumer<byte[]> writeBlob) {
+  /** Of a blob that is yet to be written, at an offset of an array. */
+  static Entry ofPiece(Hash key, int blobBytes, ObjIntConsumer<byte[]> writeBlob) {
     byte[] bytes = new byte[BLOB_AT + inlineBytes(blobBytes)];
     key.write(bytes, 0);
     Words.setShort(bytes, LENGTH_AT, blobBytes);
     if (isInline(blobBytes)) {
       writeBlob.accept(bytes, BLOB_AT);
+      Hash.digest(bytes, BLOB_AT, blobBytes, bytes, Hash.BYTES);
       return new Entry(bytes, null);
     }
     byte[] blob = new byte[blobBytes];
     writeBlob.accept(blob, 0);
+    Hash.digest(blob, 0, blobBytes, bytes, Hash.BYTES);
     System.arraycopy(blob, 0, bytes, BLOB_AT, Part.HEADER_BYTES);
     return new Entry(bytes, new Payload(blob));
-  }
-
-  /** Gives each piece its blob's hash. */
-  static void hashAll(List<Entry> pieces) {
-    Digests.ofEach(
-        pieces.size(),
-        (message, i) -> pieces.get(i).writeBlob(message),
-        (hash, i) -> System.arraycopy(hash, 0, pieces.get(i).bytes, Hash.BYTES, Hash.BYTES));
-  }
-
-  private void writeBlob(Encoder out) {
-    if (payload == null) {
-      out.raw(bytes, BLOB_AT, bytes.length - BLOB_AT);
-    } else {
-      out.raw(payload.body);
-    }
   }
 
   /** Of the piece at an offset. */

@@ -4,177 +4,147 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.protocol.StateTree.LEAF_ENTRIES_MAX;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.crypto.Digests;
 import tollgate.protocol.StateTree;
 
-/**
- * Works out the hashes of nodes, including those of the branches that a page stands for. It is told
- * of nodes, children first, and hashes them together when it {@linkplain #finish finishes}. Until
- * then their pages must not change.
- *
- * <p>A hash's <i>round</i> is 0 for a leaf, and for a branch one more than its children's last.
- */
+/** Works out the hashes of nodes, including those of the branches that a page stands for. */
 final class Hasher {
-  /** More would not stay in the processor's cache. */
-  private static final int LEAVES_MAX = 512;
+  private static final ThreadLocal<Hasher> OWN = ThreadLocal.withInitial(Hasher::new);
 
-  /** A range of a page's entries, and where its hash goes. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Leaf(Page page, int start, int end, byte[] out, int outAt) {
-    void write(Encoder message) {
-      message.u8(StateTree.LEAF_TAG);
-      if (page.section == Section.PURSES) {
-        message.raw(page.body, start, end - start);
-        return;
+  private final byte[] leaf = new byte[1 + LEAF_ENTRIES_MAX * Section.RECORDS.hashedBytes];
+  private final List<byte[]> branchByLevel = new ArrayList<>();
+  private int[] offsets = new int[32];
+
+  private Hasher() {}
+
+  static Hasher ofThisThread() {
+    return OWN.get();
+  }
+
+  /** Brings up to date all that is stale below a branch. */
+  void refresh(Branch branch, long height) {
+    branch.dateStale(height);
+    refresh(branch);
+  }
+
+  private void refresh(Branch branch) {
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if ((branch.staleChildren & 1 << digit) == 0) {
+        continue;
       }
-      for (int at = start; at < end; at = page.next(at)) {
-        message.raw(page.body, at, Section.RECORDS.hashedBytes);
+      Node child = Objects.requireNonNull(branch.loaded(digit));
+      if (child instanceof Branch below) {
+        refresh(below);
+        describe(branch, digit, below, below.summary());
+      } else {
+        describe(branch, digit, (Page) child);
       }
     }
   }
 
-  /** The hashed bytes of a branch, and where its hash goes. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Fork(byte[] hashed, byte[] out, int outAt) {}
+  /** Notes the hash and summary of a child that is up to date. */
+  void describe(Branch parent, int digit, Branch child, long summary) {
+    digest(child.body, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
+    parent.note(digit, summary);
+  }
 
-  private final List<Leaf> leaves = new ArrayList<>();
-
-  /** By their rounds, from 1. */
-  private final List<List<Fork>> forks = new ArrayList<>();
-
-  /** Brings up to date all that is stale below a branch. */
-  static void refresh(Branch branch, long height) {
-    branch.dateStale(height);
-    Hasher hasher = new Hasher();
-    hasher.describeBelow(branch);
-    hasher.finish();
+  /** The same for a page. An empty one goes. */
+  void describe(Branch parent, int digit, Page page) {
+    long summary = page.summary();
+    hashPage(page, summary, parent.body, Branch.hashAt(digit));
+    parent.note(digit, summary);
+    if (page.length == 0) {
+      parent.detach(digit);
+    }
   }
 
   /** Of a page that no other thread sees yet. */
   static Hash hashOf(Page page) {
     byte[] hash = new byte[Hash.BYTES];
-    Hasher hasher = new Hasher();
-    hasher.addPage(page, page.summary(), hash, 0);
-    hasher.finish();
+    ofThisThread().hashPage(page, page.summary(), hash, 0);
     return Hash.read(hash, 0);
   }
 
+  private void hashPage(Page page, long summary, byte[] out, int outAt) {
+    if (Summary.isLeaf(summary)) {
+      hashLeaf(page, 0, list(page, 0, page.length), out, outAt);
+    } else {
+      refreshQuarters(page);
+      digest(page.quarters, Branch.HASHED_BYTES, out, outAt);
+    }
+  }
+
   /** The branch that a page stands for, or would if it had more entries. */
-  static Branch branchOf(Page page, long height) {
+  Branch branchOf(Page page, long height) {
     Branch branch = page.split();
     refresh(branch, height);
     return branch;
   }
 
-  /**
-   * Notes the hash and summary of a child, and returns that hash's round.
-   *
-   * @param roundBelow the last round of the hashes that the child waits for, or 0
-   */
-  int describe(Branch parent, int digit, Branch child, long summary, int roundBelow) {
-    parent.note(digit, summary);
-    int round = addFork(child.body, roundBelow, parent.body, Branch.hashAt(digit));
-    if (leaves.size() >= LEAVES_MAX) {
-      finish();
-    }
-    return round;
-  }
-
-  /** The same for a page. An empty one goes. */
-  int describe(Branch parent, int digit, Page page) {
-    long summary = page.summary();
-    parent.note(digit, summary);
-    if (page.length == 0) {
-      parent.detach(digit);
-    }
-    return addPage(page, summary, parent.body, Branch.hashAt(digit));
-  }
-
-  /** Writes all the hashes that it has been told of. */
-  void finish() {
-    Digests.ofEach(
-        leaves.size(),
-        (message, i) -> leaves.get(i).write(message),
-        (hash, i) -> copy(hash, leaves.get(i).out, leaves.get(i).outAt));
-    leaves.clear();
-    for (List<Fork> round : forks) {
-      Digests.ofEach(
-          round.size(),
-          (message, i) -> message.raw(round.get(i).hashed, 0, Branch.HASHED_BYTES),
-          (hash, i) -> copy(hash, round.get(i).out, round.get(i).outAt));
-      round.clear();
-    }
-  }
-
-  private static void copy(byte[] hash, byte[] out, int outAt) {
-    System.arraycopy(hash, 0, out, outAt, Hash.BYTES);
-  }
-
-  private int describeBelow(Branch branch) {
-    int last = 0;
-    while (branch.staleChildren != 0) {
-      int digit = Integer.numberOfTrailingZeros(branch.staleChildren);
-      Node child = Objects.requireNonNull(branch.loaded(digit));
-      if (child instanceof Branch below) {
-        int roundBelow = describeBelow(below);
-        last = Math.max(last, describe(branch, digit, below, below.summary(), roundBelow));
-      } else {
-        last = Math.max(last, describe(branch, digit, (Page) child));
+  private void refreshQuarters(Page page) {
+    page.quarters[0] = StateTree.BRANCH_TAG;
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if ((page.staleQuarters & 1 << digit) != 0) {
+        int count = list(page, page.startOfQuarter(digit), page.startOfQuarter(digit + 1));
+        hash(page, 0, count, page.depth + 1, 0, page.quarters, Branch.hashAt(digit));
       }
     }
-    return last;
+    page.staleQuarters = 0;
   }
 
-  private int addPage(Page page, long summary, byte[] out, int outAt) {
-    if (Summary.isLeaf(summary)) {
-      return addLeaf(page, 0, page.length, out, outAt);
+  /** Lists the offsets of a range's entries, and counts them. */
+  private int list(Page page, int start, int end) {
+    int count = 0;
+    for (int at = start; at < end; at = page.next(at)) {
+      offsets = count < offsets.length ? offsets : Arrays.copyOf(offsets, 2 * count);
+      offsets[count++] = at;
     }
-    page.quarters[0] = StateTree.BRANCH_TAG;
-    int last = 0;
-    for (int stale = page.staleQuarters; stale != 0; stale &= stale - 1) {
-      int digit = Integer.numberOfTrailingZeros(stale);
-      int start = page.startOfQuarter(digit);
-      int end = page.endOfChild(start, page.length, page.depth, digit);
-      int round = addRange(page, start, end, page.depth + 1, page.quarters, Branch.hashAt(digit));
-      last = Math.max(last, round);
-    }
-    page.staleQuarters = 0;
-    return addFork(page.quarters, last, out, outAt);
+    return count;
   }
 
   /** No branch inside a page has a large child. */
-  private int addRange(Page page, int start, int end, int depth, byte[] out, int outAt) {
-    if (page.countWithin(start, end) <= LEAF_ENTRIES_MAX) {
-      return addLeaf(page, start, end, out, outAt);
+  private void hash(Page page, int from, int to, int depth, int level, byte[] out, int outAt) {
+    if (to - from <= LEAF_ENTRIES_MAX) {
+      hashLeaf(page, from, to, out, outAt);
+      return;
     }
-    byte[] hashed = new byte[Branch.HASHED_BYTES];
-    hashed[0] = StateTree.BRANCH_TAG;
-    int last = 0;
-    for (int digit = 0, from = start, to; digit < FAN_OUT; digit++, from = to) {
-      to = page.endOfChild(from, end, depth, digit);
-      last = Math.max(last, addRange(page, from, to, depth + 1, hashed, Branch.hashAt(digit)));
+    if (level == branchByLevel.size()) {
+      branchByLevel.add(new byte[Branch.HASHED_BYTES]);
     }
-    return addFork(hashed, last, out, outAt);
+    byte[] branch = branchByLevel.get(level);
+    branch[0] = StateTree.BRANCH_TAG;
+    int start = from;
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      int end = start;
+      while (end < to && page.digitAt(offsets[end], depth) == digit) {
+        end++;
+      }
+      hash(page, start, end, depth + 1, level + 1, branch, Branch.hashAt(digit));
+      start = end;
+    }
+    digest(branch, branch.length, out, outAt);
   }
 
-  private int addLeaf(Page page, int start, int end, byte[] out, int outAt) {
-    if (start == end) {
+  private void hashLeaf(Page page, int from, int to, byte[] out, int outAt) {
+    if (from == to) {
       Hash.ZERO.write(out, outAt);
-    } else {
-      leaves.add(new Leaf(page, start, end, out, outAt));
+      return;
     }
-    return 0;
+    int hashedBytes = page.section.hashedBytes;
+    leaf[0] = StateTree.LEAF_TAG;
+    // Purses are hashed whole, so they are copied in one go.
+    int step = page.section == Section.PURSES ? to - from : 1;
+    for (int i = from; i < to; i += step) {
+      System.arraycopy(
+          page.body, offsets[i], leaf, 1 + (i - from) * hashedBytes, step * hashedBytes);
+    }
+    digest(leaf, 1 + (to - from) * hashedBytes, out, outAt);
   }
 
-  private int addFork(byte[] hashed, int roundBelow, byte[] out, int outAt) {
-    if (roundBelow == forks.size()) {
-      forks.add(new ArrayList<>());
-    }
-    forks.get(roundBelow).add(new Fork(hashed, out, outAt));
-    return roundBelow + 1;
+  private static void digest(byte[] bytes, int length, byte[] out, int outAt) {
+    Hash.digest(bytes, 0, length, out, outAt);
   }
 }

@@ -55,7 +55,7 @@ final class Page extends Node {
   /** Reads what {@link #writeTrailer} wrote. */
   static Page read(Section section, byte[] body, int childCount, ByteBuffer trailer) {
     Page page = new Page(section, Byte.toUnsignedInt(trailer.get()), body, childCount);
-    page.staleQuarters = trailer.get() & ALL_QUARTERS;
+    page.staleQuarters = trailer.get();
     trailer.get(page.quarters);
     return page;
   }
@@ -180,26 +180,6 @@ final class Page extends Node {
       at = next(at);
     }
     return at;
-  }
-
-  /** Where the entries of a range end that begin it, and lie under one child of some branch. */
-  int endOfChild(int start, int end, int branchDepth, int digit) {
-    int at = start;
-    while (at < end && digitAt(at, branchDepth) == digit) {
-      at = next(at);
-    }
-    return at;
-  }
-
-  int countWithin(int start, int end) {
-    if (section == Section.PURSES) {
-      return (end - start) / Entry.PURSE_BYTES;
-    }
-    int count = 0;
-    for (int at = start; at < end; at = next(at)) {
-      count++;
-    }
-    return count;
   }
 
   void noteChange(int quarter) {
@@ -344,7 +324,10 @@ final class Page extends Node {
     branch.generation = generation;
     int start = 0;
     for (int digit = 0; digit < FAN_OUT; digit++) {
-      int end = endOfChild(start, length, depth, digit);
+      int end = start;
+      while (end < length && digitAt(end, depth) == digit) {
+        end = next(end);
+      }
       Page part = new Page(section, depth + 1);
       part.generation = generation;
       part.append(this, start, end);

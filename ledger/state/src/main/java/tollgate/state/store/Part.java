@@ -3,12 +3,10 @@ package tollgate.state.store;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.crypto.Digests;
 import tollgate.protocol.RecordProof;
 
 /**
@@ -37,15 +35,9 @@ record Part(RecordKind kind, Hash key, int number) {
   }
 
   Hash treeKey() {
-    return Encoder.hashOf(this::writeName);
-  }
-
-  static Hash[] treeKeysOf(int count, IntFunction<Part> parts) {
-    return Digests.ofEach(count, (message, i) -> parts.apply(i).writeName(message));
-  }
-
-  private void writeName(Encoder out) {
-    out.tag(kind).hash(key).fixed64(number);
+    byte[] header = new byte[HEADER_BYTES];
+    writeHeader(false, header, 0);
+    return Hash.of(header, 1, HEADER_BYTES - 1);
   }
 
   Part next() {
@@ -56,11 +48,11 @@ record Part(RecordKind kind, Hash key, int number) {
     return (number + 1L) * PAYLOAD_BYTES_MAX < value.length;
   }
 
-  /** This piece of a whole value, {@linkplain Entry#unhashed unhashed}. */
+  /** This piece of a whole value. */
   Entry entry(Hash treeKey, byte[] value) {
     int start = number * PAYLOAD_BYTES_MAX;
     int length = Math.min(PAYLOAD_BYTES_MAX, value.length - start);
-    return Entry.unhashed(
+    return Entry.ofPiece(
         treeKey,
         HEADER_BYTES + length,
         (blob, at) -> {

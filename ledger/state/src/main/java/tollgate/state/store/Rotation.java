@@ -60,9 +60,7 @@ final class Rotation {
       }
       step.written.attach(digit, done);
       step.written.date(digit, live.changedHeightOf(digit));
-      Hasher hasher = new Hasher();
-      hasher.describe(step.written, digit, done, done.summary(), 0);
-      hasher.finish();
+      Hasher.ofThisThread().describe(step.written, digit, done, done.summary());
     } else if (log.end() >= stopAtOffset) {
       return false;
     } else {

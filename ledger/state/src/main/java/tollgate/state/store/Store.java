@@ -127,7 +127,9 @@ public final class Store {
   }
 
   public long[] balances(List<Hash> addresses) {
-    return balancesAt(StateTree.purseKeys(addresses), Workers.NONE);
+    Hash[] keys = new Hash[addresses.size()];
+    Arrays.setAll(keys, i -> StateTree.purseKey(addresses.get(i)));
+    return balancesAt(keys, Workers.NONE);
   }
 
   /**
@@ -235,13 +237,8 @@ public final class Store {
   public void prefetch(
       RecordKind kind, List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
     Hash[] treeKeys = new Hash[keys.size()];
-    readers.forEachRange(
-        treeKeys.length,
-        Writes.HASHED_TOGETHER,
-        (from, to) -> {
-          Hash[] some = Part.treeKeysOf(to - from, i -> new Part(kind, keys.get(from + i), 0));
-          System.arraycopy(some, 0, treeKeys, from, some.length);
-        });
+    readers.forEachSmall(
+        treeKeys.length, i -> treeKeys[i] = new Part(kind, keys.get(i), 0).treeKey());
     Found read = new Found(treeKeys);
     read(RECORDS, treeKeys, readers, read::inPage);
     for (int i = 0; i < treeKeys.length; i++) {
@@ -295,12 +292,12 @@ public final class Store {
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
-    write(Writes.Put.of(kind, key, value));
+    write(new Writes.Put(new Part(kind, key, 0), value));
   }
 
   /** Does nothing if there is no such record. */
   public void remove(RecordKind kind, Hash key) {
-    write(Writes.Put.of(kind, key, null));
+    write(new Writes.Put(new Part(kind, key, 0), null));
   }
 
   /** {@link #put} for each of some distinct keys, or {@link #remove} if it has no value. */
@@ -313,7 +310,7 @@ public final class Store {
     Writes writes = open != null ? open : new Writes(height);
     writes.expect(kind, all.size());
     for (T each : all) {
-      writes.add(Writes.Put.of(kind, keyOf.apply(each), valueOf.apply(each)));
+      writes.add(new Writes.Put(new Part(kind, keyOf.apply(each), 0), valueOf.apply(each)));
     }
     if (open == null) {
       writer().write(writes, workers);

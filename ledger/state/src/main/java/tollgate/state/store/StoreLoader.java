@@ -112,7 +112,7 @@ public final class StoreLoader {
     Target target = chunks.get(index);
     int digit = target.position.digit();
     Branch trial = read(new Decoder(chunk), target);
-    Hasher.refresh(trial, height);
+    Hasher.ofThisThread().refresh(trial, height);
     if (!trial.hashOf(digit).equals(target.parent.hashOf(digit))) {
       throw new MalformedException("the chunk is not the one that the manifest names");
     }
@@ -131,7 +131,7 @@ public final class StoreLoader {
   /** The store, whose balances are known to add up to so much. */
   public Store finish(long purseTotal) {
     Invariant.check(isComplete(), "every chunk was added");
-    Hasher.refresh(root, height);
+    Hasher.ofThisThread().refresh(root, height);
     Invariant.check(root.hash().equals(stateRoot), "verified chunks rebuild their root");
     return new Store(storage, root, keepFromOffset, purseTotal);
   }

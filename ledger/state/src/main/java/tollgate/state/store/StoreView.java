@@ -162,7 +162,7 @@ public final class StoreView implements AutoCloseable {
       branches.add(new BalanceProof.Branch(branch.largeChildren(), siblings));
       node = branch.peek(taken, log);
       if (node instanceof Page page && !Summary.isLeaf(branch.summaryOf(taken))) {
-        node = Hasher.branchOf(page, 0);
+        node = Hasher.ofThisThread().branchOf(page, 0);
       }
     }
     for (int at = 0; node instanceof Page page && at < page.length; at = page.next(at)) {

@@ -99,9 +99,7 @@ final class Tree {
 
   /** Hashes what has changed. */
   void commit() {
-    Hasher hasher = new Hasher();
-    refresh(root, 0, hasher);
-    hasher.finish();
+    refresh(root, 0, Hasher.ofThisThread());
   }
 
   /** Keeps the present nodes as they are, until what this returns is run. */
@@ -183,29 +181,27 @@ final class Tree {
     }
   }
 
-  /** Tells a hasher what has changed below a writable branch, and returns the last round. */
-  int refresh(Branch branch, int childDepth, Hasher hasher) {
-    int last = 0;
+  /** Hashes what has changed below a writable branch. */
+  void refresh(Branch branch, int childDepth, Hasher hasher) {
     while (branch.staleChildren != 0) {
       int digit = Integer.numberOfTrailingZeros(branch.staleChildren);
       Node child = Objects.requireNonNull(branch.loaded(digit));
       if (child instanceof Branch below) {
-        int roundBelow = refresh(below, childDepth + 1, hasher);
+        refresh(below, childDepth + 1, hasher);
         long summary = below.summary();
         if (!Page.shouldAbsorb(summary)) {
-          last = Math.max(last, hasher.describe(branch, digit, below, summary, roundBelow));
+          hasher.describe(branch, digit, below, summary);
           continue;
         }
         child = merge(below, childDepth);
         branch.attach(digit, child);
       }
-      last = Math.max(last, hasher.describe(branch, digit, (Page) child));
+      hasher.describe(branch, digit, (Page) child);
       if (child.length == 0) {
         cache.shortcuts.drop(child);
         cache.grow(-child.heapBytes());
       }
     }
-    return last;
   }
 
   /** One page in place of a branch. Its section does not matter if it is empty. */

@@ -1,7 +1,5 @@
 package tollgate.state.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 
@@ -11,25 +9,8 @@ record Write(Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry 
   private static final byte[] NOTHING = {};
 
   static Write of(Part first, byte @Nullable [] value) {
-    Write[] one = new Write[1];
-    ofEach(List.of(new Writes.Put(first, value)), one, 0);
-    return one[0];
-  }
-
-  /** Puts them in an array, from an index on. */
-  static void ofEach(List<Writes.Put> puts, Write[] into, int from) {
-    Hash[] treeKeys = Part.treeKeysOf(puts.size(), i -> puts.get(i).first());
-    List<Entry> entries = new ArrayList<>(treeKeys.length);
-    for (int i = 0; i < treeKeys.length; i++) {
-      Part first = puts.get(i).first();
-      byte[] value = puts.get(i).value();
-      Entry entry = value == null ? null : first.entry(treeKeys[i], value);
-      into[from + i] = new Write(first, treeKeys[i], value, entry);
-      if (entry != null) {
-        entries.add(entry);
-      }
-    }
-    Entry.hashAll(entries);
+    Hash treeKey = first.treeKey();
+    return new Write(first, treeKey, value, value == null ? null : first.entry(treeKey, value));
   }
 
   boolean isFollowed() {

@@ -18,15 +18,12 @@ final class Writes {
   /** What {@link #balanceAt} says of a purse that has not moved. */
   static final long UNMOVED = -1;
 
-  /** So many records are a job for one thread. */
-  static final int HASHED_TOGETHER = 128;
-
   /** A record's last value, or none if it was removed. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Put(Part first, byte @Nullable [] value) {
-    /** With its own copy, since another thread is to hash it. */
-    static Put of(RecordKind kind, Hash key, byte @Nullable [] value) {
-      return new Put(new Part(kind, key, 0), value == null ? null : value.clone());
+    /** Its own copy, since another thread is to hash it. */
+    Put {
+      value = value == null ? null : value.clone();
     }
 
     byte @Nullable [] copy() {
@@ -99,10 +96,8 @@ final class Writes {
     List<Put> all = new ArrayList<>();
     records.values().forEach(known -> all.addAll(known.puts));
     Write[] writes = new Write[all.size()];
-    workers.forEachRange(
-        writes.length,
-        HASHED_TOGETHER,
-        (from, to) -> Write.ofEach(all.subList(from, to), writes, from));
+    workers.forEachSmall(
+        writes.length, i -> writes[i] = Write.of(all.get(i).first, all.get(i).value));
     return writes;
   }
 

@@ -53,7 +53,11 @@ final class Groups {
     private Group(byte[] bytes, int count) {
       this.bytes = bytes;
       this.starts = startsIn(bytes, count);
-      this.tree = ReceiptTree.above(Hash.ZERO, Arrays.asList(ReceiptTree.leaves(bytes, starts)));
+      List<Hash> leaves = new ArrayList<>(count);
+      for (int i = 0; i < count; i++) {
+        leaves.add(ReceiptTree.leaf(bytes, starts[i], starts[i + 1] - starts[i]));
+      }
+      this.tree = ReceiptTree.above(Hash.ZERO, leaves);
     }
 
     int size() {
