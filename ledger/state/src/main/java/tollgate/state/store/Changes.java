@@ -17,6 +17,7 @@ final class Changes {
   static final int BYTES_MAX = 4 << 20;
 
   private static final int OFFSET_BITS = 24;
+  private static final int TOGETHER = 64;
 
   private byte[] bytes = new byte[0];
   private int size;
@@ -28,6 +29,10 @@ final class Changes {
 
   /** How much has been {@linkplain #shareWith shared}. */
   private int sharedSize;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private int loaded;
 
   static int valueBytes(byte[] changes, int at) {
     return Words.getShort(changes, at + Hash.BYTES);
@@ -92,8 +97,20 @@ final class Changes {
   }
 
   void writeTo(ByteBuffer out, int index) {
+    if (index % TOGETHER == 0) {
+      touchFrom(index);
+    }
     int at = offsetOf(index);
     out.put(bytes, at, VALUE_AT + valueBytes(bytes, at));
+  }
+
+  /** In the order of their keys they lie all over the array. */
+  private void touchFrom(int index) {
+    int sum = 0;
+    for (int i = index; i < Math.min(count, index + TOGETHER); i++) {
+      sum += bytes[offsetOf(i)] + bytes[offsetOf(i) + VALUE_AT + Integer.BYTES];
+    }
+    loaded += sum;
   }
 
   private boolean haveOneKey(int a, int b) {

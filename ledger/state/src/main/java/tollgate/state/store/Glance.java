@@ -92,17 +92,22 @@ final class Glance {
     int sum = 0;
     for (int i = 0; i < nodes.length; i++) {
       if (nodes[i] instanceof Page page) {
-        sum += page.length + page.depth;
+        sum += page.touch() + page.depth;
       }
     }
     for (int i = 0; i < nodes.length; i++) {
       if (nodes[i] instanceof Page page) {
         Cache.noteUse(page);
         if (page.mayHold(keys[from + i])) {
-          sum += page.touchToRead(keys[from + i]);
+          sum += page.touchHeads();
         } else {
           nodes[i] = null;
         }
+      }
+    }
+    for (int i = 0; i < nodes.length; i++) {
+      if (nodes[i] instanceof Page page) {
+        sum += page.touchToRead(keys[from + i]);
       }
     }
     loaded += sum;

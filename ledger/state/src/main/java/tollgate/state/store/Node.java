@@ -133,7 +133,7 @@ abstract sealed class Node permits Branch, Page, Payload {
   abstract boolean isParentOf(int index, Node saved);
 
   /** The size of what it keeps beside its body. */
-  int trailerBytes() {
+  int bytesBesideBody() {
     return 0;
   }
 
@@ -148,7 +148,15 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** Its own memory, without its children's. */
   final int heapBytes() {
-    return OBJECT_BYTES + body.length + trailerBytes() + LINK_HEAP_BYTES * children.length;
+    return OBJECT_BYTES + body.length + bytesBesideBody() + LINK_HEAP_BYTES * children.length;
+  }
+
+  /** Brings its own fields into the processor's cache, from its class to its last. */
+  final int touch() {
+    return (this instanceof Branch ? 1 : 0)
+        + (int) generation
+        + length
+        + (links == NO_LINKS ? 1 : 0);
   }
 
   final int childCount() {

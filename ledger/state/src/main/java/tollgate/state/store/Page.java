@@ -25,7 +25,7 @@ final class Page extends Node {
   /** How far from its guessed place a purse, or the rest of its leaf, is likely to lie. */
   private static final int PURSE_REACH_LINES = 2;
 
-  private static final int LEAF_REACH_LINES = 5;
+  private static final int LEAF_REACH_LINES = 4;
 
   final Section section;
   final int depth;
@@ -42,6 +42,9 @@ final class Page extends Node {
   /** It has at least the {@link #marksOf marks} of each record, so most that it lacks show here. */
   private long marks = ALL_MARKS;
 
+  /** Purses are all of one size, and need none. */
+  private int[] directory = Directory.EMPTY;
+
   Page(Section section, int depth) {
     this(section, depth, new byte[0], 0);
   }
@@ -57,6 +60,7 @@ final class Page extends Node {
     Page page = new Page(section, Byte.toUnsignedInt(trailer.get()), body, childCount);
     page.staleQuarters = trailer.get();
     trailer.get(page.quarters);
+    page.listFrom(0);
     return page;
   }
 
@@ -81,8 +85,9 @@ final class Page extends Node {
   }
 
   @Override
-  int trailerBytes() {
-    return 2 + Branch.HASHED_BYTES;
+  int bytesBesideBody() {
+    return quarters.length
+        + (section == Section.PURSES ? 0 : Integer.BYTES * (3 + directory.length));
   }
 
   @Override
@@ -96,6 +101,7 @@ final class Page extends Node {
     System.arraycopy(quarters, 0, twin.quarters, 0, quarters.length);
     twin.staleQuarters = staleQuarters;
     twin.marks = marks;
+    twin.directory = section == Section.PURSES ? directory : directory.clone();
     return withLinksCopiedTo(twin);
   }
 
@@ -111,35 +117,58 @@ final class Page extends Node {
     return (marks & wanted) == wanted;
   }
 
-  /** Brings into the processor's cache what finding a key reads. It needs no lock. */
+  /** Brings into the processor's cache what the next two begin with. It needs no lock. */
+  int touchHeads() {
+    return body.length + directory[0] + directory[directory.length - 1];
+  }
+
+  /** Brings in a key's entry. It needs no lock either. */
   int touchToRead(Hash key) {
-    return touch(key, PURSE_REACH_LINES);
+    if (section == Section.PURSES) {
+      return touchAround(guess(key), PURSE_REACH_LINES);
+    }
+    int[] slots = directory;
+    int index = Directory.countBefore(slots, key.w0(), depth);
+    return touchBetween(offsetAt(slots, index), offsetAt(slots, index + 1));
   }
 
-  /** The same for what changing the key reads, and then hashing it. */
+  /** For the writer: brings in that, and what hashing its leaf reads. */
   int touchToChange(Hash key) {
-    return touch(key, LEAF_REACH_LINES);
+    if (section == Section.PURSES) {
+      // The middle of its quarter.
+      long middle = (key.w0() << (2 * depth) >>> (Long.SIZE - 2) << 1 | 1) << (Integer.SIZE - 3);
+      return touchAround(guess(middle), LEAF_REACH_LINES);
+    }
+    int sum = touchToRead(key);
+    for (int i = 0; i < Directory.count(directory); i++) {
+      int at = Directory.offsetAt(directory, i);
+      sum += body[at] + body[at + Entry.BLOB_AT + 1];
+    }
+    return sum;
   }
 
-  private int touch(Hash key, int reachLines) {
+  /** It makes the same number of loads each time, since a wrong guess at a loop's end stops all. */
+  private int touchAround(int at, int reachLines) {
     byte[] bytes = body;
-    int last = Math.min(length, bytes.length) - 1;
-    if (last < 0) {
-      return 0;
-    }
+    int last = bytes.length - 1;
     int sum = 0;
-    if (section == Section.RECORDS) {
-      for (int at = last; at >= 0; at -= LINE_BYTES) {
-        sum += bytes[last - at];
-      }
-      return sum + bytes[last];
-    }
-    // It makes the same number of loads each time, since a wrong guess at a loop's end stops all.
-    int at = guess(key);
-    for (int line = -reachLines; line <= reachLines; line++) {
+    for (int line = -reachLines; last >= 0 && line <= reachLines; line++) {
       sum += bytes[Math.min(Math.max(at + line * LINE_BYTES, 0), last)];
     }
     return sum;
+  }
+
+  private int touchBetween(int start, int end) {
+    byte[] bytes = body;
+    int sum = 0;
+    for (int at = Math.min(end, bytes.length) - 1; at >= start; at -= LINE_BYTES) {
+      sum += bytes[at];
+    }
+    return start < bytes.length ? sum + bytes[start] : sum;
+  }
+
+  private int offsetAt(int[] slots, int index) {
+    return index < Directory.count(slots) ? Directory.offsetAt(slots, index) : length;
   }
 
   /** Two bits of a word, chosen by the end of a key's first word. */
@@ -150,7 +179,7 @@ final class Page extends Node {
   /** The key's entry, or if it is absent, -1 minus the offset that it would take. */
   int find(Hash key) {
     int at = guess(key);
-    while (at > 0 && compare(at - Entry.PURSE_BYTES, key) >= 0) {
+    while (section == Section.PURSES && at > 0 && compare(at - Entry.PURSE_BYTES, key) >= 0) {
       at -= Entry.PURSE_BYTES;
     }
     for (; at < length; at = next(at)) {
@@ -164,10 +193,12 @@ final class Page extends Node {
 
   /**
    * Where to begin the search for a key. Keys are spread evenly and purses are all of one size, so
-   * a purse is seldom three entries away. A record can only be reached from the start.
+   * a purse is seldom three entries away. A record is never before that place.
    */
   private int guess(Hash key) {
-    return guess(key.w0() << (2 * depth) >>> Integer.SIZE);
+    return section == Section.PURSES
+        ? guess(key.w0() << (2 * depth) >>> Integer.SIZE)
+        : offsetAt(directory, Directory.countBefore(directory, key.w0(), depth));
   }
 
   /** Where the entries under one child of the branch that it stands for begin. */
@@ -291,6 +322,7 @@ final class Page extends Node {
       insert(-1 - found, entry);
     } else if (found >= 0) {
       splice(found, next(found) - found, 0);
+      listFrom(found);
     }
   }
 
@@ -307,6 +339,7 @@ final class Page extends Node {
     marks = ALL_MARKS;
     splice(length, 0, end - start);
     System.arraycopy(from.body, start, body, length - (end - start), end - start);
+    listFrom(length - (end - start));
   }
 
   /** The page itself, or if it is too heavy, branches over pages that are not. */
@@ -359,9 +392,20 @@ final class Page extends Node {
     splice(at, replacedBytes, entry.bytes().length);
     System.arraycopy(entry.bytes(), 0, body, at, entry.bytes().length);
     marks |= marksOf(Words.get(body, at));
+    if (entry.bytes().length != replacedBytes) {
+      listFrom(at);
+    }
     if (entry.payload() != null) {
       spliceLinks(childrenBefore(at), 0, 1);
       attach(childrenBefore(at), entry.payload());
+    }
+  }
+
+  private void listFrom(int at) {
+    int[] renewed = section == Section.PURSES ? directory : Directory.renewed(directory, this, at);
+    // Storing the same array again would still cost the collector a card to scan.
+    if (renewed != directory) {
+      directory = renewed;
     }
   }
 

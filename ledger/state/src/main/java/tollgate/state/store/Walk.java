@@ -106,6 +106,9 @@ final class Walk {
     for (int at = from; at < to; at++) {
       sum += keys.keyAt(at).w0() + keys.keyAt(at).w3();
     }
+    for (int at = from; at < to; at++) {
+      sum += cache.shortcuts.find(keys.section, keys.keyAt(at)) == null ? 0 : 1;
+    }
     loaded += (int) sum;
   }
 
@@ -118,7 +121,7 @@ final class Walk {
     for (int i = 0; i < links.count; i++) {
       Node child = links.parents[i].loaded(links.slots[i]);
       if (child != null) {
-        sum += child.length + child.credit + (int) child.generation;
+        sum += child.touch();
       } else {
         cache.expect(links.parents[i], links.slots[i]);
       }
@@ -153,7 +156,7 @@ final class Walk {
     int sum = 0;
     for (int i = 0; i < toPages.count; i++) {
       Page page = pages[i];
-      sum += page.body.length + (isToChange ? touch(page.quarters) : 0);
+      sum += page.touchHeads() + (isToChange ? touch(page.quarters) : 0);
     }
     for (int i = 0; i < toPages.count; i++) {
       Hash key = keys.keyAt(toPages.froms[i]);
