@@ -1,5 +1,7 @@
 package tollgate.crypto;
 
+import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
@@ -24,6 +27,11 @@ final class BlsScheme implements Scheme {
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   private static final int VOTE_BYTES = 96;
   private static final P2_Affine MINUS_GENERATOR = P2.generator().neg().to_affine();
+
+  /** Apart, since a client needs none. */
+  private static final class Weights {
+    static final SecureRandom RANDOM = new SecureRandom();
+  }
 
   private record KeySum(BitSet voters, P2_Affine key) {}
 
@@ -83,10 +91,42 @@ final class BlsScheme implements Scheme {
 
   @Override
   public boolean isVotedBy(BitSet voters, Hash statement, Bytes sum) {
-    if (voters.isEmpty() || voters.length() > voteKeys.size() || sum.length() != VOTE_BYTES) {
+    return isWellFormed(voters, sum) && verifies(keyOf(voters), VotePoints.of(statement), sum);
+  }
+
+  /**
+   * The usual batch check: the second equation is multiplied by a secret random number, so that
+   * errors in the two cancel only once in 2^64 tries, each of which gets its sender ignored.
+   */
+  @Override
+  public boolean areBothTrue(Sum first, Sum second) {
+    if (!isWellFormed(first.members(), first.signature())
+        || !isWellFormed(second.members(), second.signature())) {
       return false;
     }
-    return verifies(keyOf(voters), VotePoints.of(statement), sum);
+    boolean isOneKey = first.members().equals(second.members());
+    P2_Affine firstKey = keyOf(first.members());
+    P2_Affine secondKey = isOneKey ? firstKey : keyOf(second.members());
+    P1_Affine firstSum = signatureInGroup(first.signature());
+    P1_Affine secondSum = signatureInGroup(second.signature());
+    if (firstSum == null || secondSum == null || firstKey.is_inf() || secondKey.is_inf()) {
+      return false;
+    }
+    BigInteger weight = new BigInteger(Long.SIZE, Weights.RANDOM).add(BigInteger.ONE);
+    P1_Affine firstMessage = VotePoints.of(first.statement());
+    P1 secondMessage = new P1(VotePoints.of(second.statement())).mult(weight);
+    Pairing product = new Pairing(true, "");
+    if (isOneKey) {
+      product.raw_aggregate(firstKey, secondMessage.add(firstMessage).to_affine());
+    } else {
+      product.raw_aggregate(firstKey, firstMessage);
+      product.raw_aggregate(secondKey, secondMessage.to_affine());
+    }
+    return balances(product, new P1(secondSum).mult(weight).add(firstSum).to_affine());
+  }
+
+  private boolean isWellFormed(BitSet voters, Bytes sum) {
+    return !voters.isEmpty() && voters.length() <= voteKeys.size() && sum.length() == VOTE_BYTES;
   }
 
   @Override
@@ -124,14 +164,23 @@ final class BlsScheme implements Scheme {
    * as every sum of checked keys does.
    */
   private static boolean verifies(P2_Affine key, P1_Affine message, Bytes signature) {
-    P1_Affine point = point(signature).orElse(null);
-    if (point == null || point.is_inf() || !point.in_group() || key.is_inf()) {
+    P1_Affine point = signatureInGroup(signature);
+    if (point == null || key.is_inf()) {
       return false;
     }
     Pairing product = new Pairing(true, "");
     product.raw_aggregate(key, message);
-    product.raw_aggregate(MINUS_GENERATOR, point);
+    return balances(product, point);
+  }
+
+  private static boolean balances(Pairing product, P1_Affine signature) {
+    product.raw_aggregate(MINUS_GENERATOR, signature);
     return product.as_fp12().final_exp().is_one();
+  }
+
+  private static @Nullable P1_Affine signatureInGroup(Bytes signature) {
+    P1_Affine point = point(signature).orElse(null);
+    return point == null || point.is_inf() || !point.in_group() ? null : point;
   }
 
   private static Optional<P1_Affine> point(Bytes signature) {

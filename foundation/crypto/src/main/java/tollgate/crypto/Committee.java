@@ -164,6 +164,28 @@ public final class Committee {
         : Optional.empty();
   }
 
+  /**
+   * Two of this committee's own as certificates, or none unless both are. See {@link
+   * Scheme#areBothTrue}.
+   */
+  public List<Certificate> certifyBoth(Votes first, Votes second) {
+    return isOwnQuorum(first)
+            && isOwnQuorum(second)
+            && scheme.areBothTrue(sumOf(first), sumOf(second))
+        ? List.of(new Certificate(first), new Certificate(second))
+        : List.of();
+  }
+
+  private boolean isOwnQuorum(Votes votes) {
+    return votersOf(votes).domain.equals(domain)
+        && votes.count() >= quorum()
+        && votes.voters().length() <= size();
+  }
+
+  private Scheme.Sum sumOf(Votes votes) {
+    return new Scheme.Sum(votes.voters(), votes.ballot().statement(domain), votes.signature());
+  }
+
   private Committee votersOf(Votes votes) {
     return votes.ballot().kind() == Ballot.Kind.CHECKPOINT ? at(votes.ballot().number()) : this;
   }

@@ -11,6 +11,9 @@ public interface Scheme {
   /** That a member's identity key signed a statement. */
   record Claim(int member, Hash statement, Bytes signature) {}
 
+  /** That a signature adds up exactly some members' votes for a statement. */
+  record Sum(BitSet members, Hash statement, Bytes signature) {}
+
   /** The places of the true ones. Several together may cost less each. */
   default BitSet verify(List<Claim> claims) {
     BitSet valid = new BitSet();
@@ -26,6 +29,12 @@ public interface Scheme {
 
   /** Whether {@code sum} adds up exactly these members' votes for the statement. */
   boolean isVotedBy(BitSet members, Hash statement, Bytes sum);
+
+  /** Whether both are true. That may cost little more than one, above all for the same members. */
+  default boolean areBothTrue(Sum first, Sum second) {
+    return isVotedBy(first.members, first.statement, first.signature)
+        && isVotedBy(second.members, second.statement, second.signature);
+  }
 
   /** Adds up votes, or sums of votes. Empty if one of them is not a signature at all. */
   Optional<Bytes> add(List<Bytes> votes);

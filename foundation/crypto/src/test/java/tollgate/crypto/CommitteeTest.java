@@ -59,6 +59,36 @@ final class CommitteeTest {
   }
 
   @Test
+  void twoAreCertifiedTogetherOnlyIfEachIsTrue() {
+    Ballot other = new Ballot(Ballot.Kind.FINALIZE, 7, Hash.ZERO);
+    Votes first = votes(0b0111, 0, 1, 2);
+    for (int voters : List.of(0b0111, 0b1110, 0b1111)) {
+      BitSet members = BitSet.valueOf(new long[] {voters});
+      Bytes sum =
+          add(members.stream().mapToObj(i -> KEYS.get(i).vote(other.statement(DOMAIN))).toList());
+      Votes second = new Votes(other, members, sum);
+      assertThat(COMMITTEE.certifyBoth(first, second))
+          .map(Certificate::votes)
+          .containsExactly(first, second);
+      for (Votes lie :
+          List.of(votes(0b0111, 0, 1, 3), votes(0b0011, 0, 1), votes(0b10011, 0, 1, 4))) {
+        assertThat(COMMITTEE.certifyBoth(lie, second)).isEmpty();
+        assertThat(COMMITTEE.certifyBoth(second, lie)).isEmpty();
+      }
+      // These two add up to what the true ones do.
+      Votes swapped = new Votes(BALLOT, first.voters(), sum);
+      assertThat(COMMITTEE.certifyBoth(swapped, new Votes(other, members, first.signature())))
+          .isEmpty();
+      assertThat(COMMITTEE.certifyBoth(first, new Votes(other, members, Bytes.wrap(new byte[96]))))
+          .isEmpty();
+    }
+  }
+
+  private static Bytes add(List<Bytes> signatures) {
+    return COMMITTEE.scheme().add(signatures).orElseThrow();
+  }
+
+  @Test
   void aCertificateHoldsForOneBallotNetworkAndEpoch() {
     Votes votes = votes(0b0111, 0, 1, 2);
     Ballot other = new Ballot(Ballot.Kind.FINALIZE, BALLOT.number(), BALLOT.digest());

@@ -52,6 +52,7 @@ final class Agreement {
       Placement placement,
       SafetyWatch safetyWatch,
       Consumer<Certificate> onCertified,
+      Consumer<Ballot> onHeardFinal,
       Application application) {
     this.context = context;
     this.order = order;
@@ -61,9 +62,15 @@ final class Agreement {
     this.recovery = recovery;
     this.safetyWatch = safetyWatch;
     this.onCertified = onCertified;
+    Rider rider = new Rider(context, application::busyShare, onHeardFinal);
     relay =
         new Relay(
-            context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
+            context,
+            certificates,
+            lanes.rosters(),
+            rider,
+            this::onCertificate,
+            application::onShortSum);
     deferred = new DeferredCheckpoint(context, application::awaitsCheckpoint);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes, safetyWatch.record(), lanes.unrun());
@@ -248,6 +255,7 @@ final class Agreement {
       pacemaker.giveNotice(placement::isWellPlaced);
     }
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
+    relay.onTick();
     ownVotes.onTick();
     proposer.onTick();
     if (wantsExcusing()) {

@@ -56,6 +56,11 @@ final class Chain {
     return tip;
   }
 
+  /** The view of the newest finalization. The tip may be short of it, or beyond. */
+  long finalizedView() {
+    return certificates.finalView();
+  }
+
   int backlogCuts() {
     return decidedByView.size();
   }
@@ -179,16 +184,15 @@ final class Chain {
 
   /** Decides up to a cut that something else proves final, if we hold the whole way to it. */
   void decideUpTo(Hash finalCut) {
-    open.values().stream()
-        .filter(cut -> cut.hash().equals(finalCut))
-        .findAny()
-        .flatMap(this::pathTo)
-        .filter(path -> !path.isEmpty() && path.getFirst().parent().equals(tip.cut().link()))
-        .ifPresent(
-            path -> {
-              walk.clear();
-              path.forEach(this::append);
-            });
+    Cut found = null;
+    for (Cut cut : open.values()) {
+      found = cut.hash().equals(finalCut) ? cut : found;
+    }
+    List<Cut> path = found == null ? List.of() : pathTo(found).orElse(List.of());
+    if (!path.isEmpty() && path.getFirst().parent().equals(tip.cut().link())) {
+      walk.clear();
+      path.forEach(this::append);
+    }
   }
 
   /** Decides a cut that follows the tip and is known to be final. */

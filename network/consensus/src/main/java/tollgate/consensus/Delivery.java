@@ -122,11 +122,12 @@ final class Delivery {
     isSyncing = true;
     syncStartMicros = context.nowMicros();
     long archivedView = Math.min(view, archive.newestView());
+    long vouchedView = Math.min(archivedView, chain.finalizedView());
     Runnable done =
         () -> {
           isSyncing = false;
           syncedView = archivedView;
-          voteLog.dropBelow(archivedView);
+          voteLog.dropBelow(vouchedView);
         };
     sync(done);
   }

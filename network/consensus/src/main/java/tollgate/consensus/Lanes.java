@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import tollgate.consensus.Message.Blocks;
 import tollgate.crypto.Scheme;
@@ -28,12 +29,21 @@ final class Lanes {
   private final Picker picker;
   private final Fitness fitness;
   private final Inquiry inquiry;
+  private final Runnable onTaken;
   private long sweptMicros = Peers.LONG_AGO;
 
   /** When what has yet to run last gave a leader cause to leave our blocks out. */
   private long excusedMicros = Peers.LONG_AGO;
 
-  Lanes(Context context, Application application, Order order, Delivery delivery) {
+  /** {@code onTaken} hears of blocks that are taken later than their frame came. */
+  Lanes(
+      Context context,
+      Application application,
+      Order order,
+      Delivery delivery,
+      Placement placement,
+      Runnable onTaken) {
+    this.onTaken = onTaken;
     this.context = context;
     this.application = application;
     this.order = order;
@@ -42,8 +52,13 @@ final class Lanes {
     gaps = new Gaps(context, order.chain(), order.blocks(), delivery, bypass);
     routes =
         new Routes(
-            context, this::roster, order.certificates()::currentView, bypass, order.blocks()::get);
-    ownLane = new OwnLane(context, application, order.chain(), order.blocks(), routes);
+            context,
+            this::roster,
+            order.certificates()::currentView,
+            bypass,
+            order.blocks()::get,
+            this::takeFromOwners);
+    ownLane = new OwnLane(context, application, order, routes, new Beat(context, placement));
     unrun = new Unrun(context, application, order);
     picker = new Picker(context, application, order, delivery, unrun);
     fitness = new Fitness(context, order, application);
@@ -128,7 +143,7 @@ final class Lanes {
   void onBlocks(int sender, Blocks message) {
     if (message.hop() == Message.Hop.TO_LEADER) {
       takeUnshared(sender, message.blocks());
-    } else {
+    } else if (!putsOff(sender, message)) {
       List<Block> news = take(sender, message.blocks());
       news.addAll(order.blocks().markShared(message.blocks()));
       routes.passOn(sender, message, news);
@@ -141,6 +156,27 @@ final class Lanes {
         }
       }
     }
+  }
+
+  private boolean putsOff(int sender, Blocks message) {
+    List<Block> blocks = message.blocks();
+    return blocks.size() == 1
+        && !gaps.wants(blocks.getFirst().id())
+        && isWelcome(blocks.getFirst())
+        && routes.putsOff(sender, message);
+  }
+
+  /** Of blocks that their own lanes sent, our copies of those that we hold or can take now. */
+  private List<Block> takeFromOwners(List<Block> blocks) {
+    List<Block> copies = new ArrayList<>();
+    for (Block block : blocks) {
+      if (!context.peers().isBlamed(block.lane())) {
+        var _ = take(block.lane(), List.of(block));
+      }
+      Optional.ofNullable(order.blocks().get(block.id())).ifPresent(copies::add);
+    }
+    context.loop().after(0, onTaken);
+    return copies;
   }
 
   /** Takes blocks that others may lack: sent to a leader, or with a cut that may yet fail. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ final class OwnLane {
   private static final long WORTH_BYTES = 1 << 10;
 
   private static final double NEARLY_IDLE_SHARE = 0.1;
+
+  /** From here on a lane with no crews makes one block for each cut, unless that one is large. */
+  private static final double BUSY_SHARE = 0.2;
+
+  /** How much sooner the door is then told, so that what it has gathered makes the block. */
+  private static final long DOOR_LEAD_MICROS = 3_000;
 
   /** Every lane writes to a successor at once, so a fuller one leaves its blocks to the crews. */
   private static final int SUCCESSOR_BYTES_MAX = 32 << 10;
@@ -95,6 +102,7 @@ final class OwnLane {
   private final Chain chain;
   private final BlockStore blocks;
   private final Routes routes;
+  private final Beat beat;
 
   /** By rising sequence number. */
   private final List<Pending> pending = new ArrayList<>();
@@ -113,18 +121,19 @@ final class OwnLane {
   private long windowStartMicros;
   private long windowStartArrivals;
 
-  OwnLane(Context context, Application application, Chain chain, BlockStore blocks, Routes routes) {
+  OwnLane(Context context, Application application, Order order, Routes routes, Beat beat) {
     this.context = context;
     this.application = application;
-    this.chain = chain;
-    this.blocks = blocks;
+    this.chain = order.chain();
+    this.blocks = order.blocks();
+    this.beat = beat;
     this.routes = routes;
     windowStartMicros = context.nowMicros();
   }
 
   /** Makes a block as soon as the pace allows, if a payload waits then. */
   void offer() {
-    long atMicros = madeMicros + gapMicros();
+    long atMicros = onBeatMicros().orElse(madeMicros + gapMicros());
     // In a direct committee the gap moves with the core's load, which is no reason for a new timer.
     if (dueMicros == NEVER || (atMicros < dueMicros && !routes.isDirect())) {
       dueMicros = atMicros;
@@ -134,7 +143,20 @@ final class OwnLane {
 
   /** How soon there can be a block, however much waits. */
   long microsUntilBlock() {
-    return Math.max(0, gapMicrosMin() - context.microsSince(madeMicros));
+    OptionalLong onBeat = onBeatMicros();
+    long atMicros =
+        onBeat.isPresent() ? onBeat.getAsLong() - DOOR_LEAD_MICROS : madeMicros + gapMicrosMin();
+    return Math.max(0, atMicros - context.nowMicros());
+  }
+
+  /** Any earlier block would only wait at the leader, and cost everyone a wake and a signature. */
+  private OptionalLong onBeatMicros() {
+    boolean isWorthIt =
+        routes.isDirect()
+            && madeBytes <= 2 * AMPLE_BYTES
+            && passedOver.isEmpty()
+            && application.busyShare() >= BUSY_SHARE;
+    return isWorthIt ? beat.nextAfter(madeMicros) : OptionalLong.empty();
   }
 
   /**
@@ -264,6 +286,7 @@ final class OwnLane {
 
   /** A block that a leader has taken needs no resending, unless that cut fails. */
   void onProposal(Cut cut) {
+    beat.onProposal(cut);
     for (Block.Id id : cut.blocks()) {
       int count = id.lane() == context.self() ? countUpTo(id.sequence()) : 0;
       if (count > 0 && pending.get(count - 1).block.id().sequence() == id.sequence()) {

@@ -87,6 +87,12 @@ final class Placement {
     roundTripsMicros[group] = Math.min(micros, roundTripsMicros[group] + AGEING_MICROS);
   }
 
+  /** The least that has lately been timed to a member's group. */
+  OptionalLong roundTripMicros(int member) {
+    long micros = member == context.self() ? 0 : roundTripsMicros[context.groups().of(member)];
+    return micros == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(micros);
+  }
+
   void onReport(int peer, long reachMicros) {
     reaches.add(peer, reachMicros);
   }

@@ -76,6 +76,7 @@ final class Relay {
   private final Context context;
   private final Certificates certificates;
   private final Rosters rosters;
+  private final Rider rider;
   private final Consumer<Certificate> onFormed;
   private final Runnable onShortSum;
 
@@ -90,11 +91,13 @@ final class Relay {
       Context context,
       Certificates certificates,
       Rosters rosters,
+      Rider rider,
       Consumer<Certificate> onFormed,
       Runnable onShortSum) {
     this.context = context;
     this.certificates = certificates;
     this.rosters = rosters;
+    this.rider = rider;
     this.onFormed = onFormed;
     this.onShortSum = onShortSum;
     for (Ballot.Kind _ : Ballot.Kind.values()) {
@@ -284,8 +287,23 @@ final class Relay {
   }
 
   private void settle(Count count) {
-    if (certificates.isOpen(count.tally.ballot())) {
+    boolean isAnotherComing =
+        !countsOf(Ballot.Kind.NOTARIZE).isEmpty() || !countsOf(Ballot.Kind.CHECKPOINT).isEmpty();
+    if (!certificates.isOpen(count.tally.ballot()) || rider.takes(count.tally, isAnotherComing)) {
+      return;
+    }
+    List<Certificate> both = rider.certifyWith(count.tally);
+    if (both.isEmpty()) {
       count.tally.certificate().ifPresentOrElse(this::onQuorum, () -> considerSharing(count));
+    } else {
+      both.forEach(this::onQuorum);
+    }
+  }
+
+  void onTick() {
+    Tally due = rider.takeIfDue();
+    if (due != null && certificates.isOpen(due.ballot())) {
+      due.certificate().ifPresent(this::onQuorum);
     }
   }
 

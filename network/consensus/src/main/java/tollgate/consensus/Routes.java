@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Blocks;
@@ -35,14 +36,15 @@ final class Routes {
       Supplier<Roster> roster,
       LongSupplier view,
       Bypass bypass,
-      Function<Block.Id, @Nullable Block> held) {
+      Function<Block.Id, @Nullable Block> held,
+      UnaryOperator<List<Block>> verify) {
     this.held = held;
     this.bypass = bypass;
     this.context = context;
     this.roster = roster;
     this.view = view;
     crews = new Crews(context, roster, this::leader);
-    forwarder = new Forwarder(context, this::leader);
+    forwarder = new Forwarder(context, this::leader, verify);
   }
 
   /** Sends blocks on their way to everyone. */
@@ -119,6 +121,14 @@ final class Routes {
     if (!isDirect()) {
       context.peers().send(leader(), new Blocks(Hop.LAST, List.of(block)));
     }
+  }
+
+  /** Whether a message of one new block can wait unverified for our turn in its crew. */
+  boolean putsOff(int sender, Blocks message) {
+    Block block = message.blocks().getFirst();
+    return message.hop() == Hop.TO_CREW
+        && block.lane() == sender
+        && forwarder.takeUnverified(message.place(), block);
   }
 
   /** Does as the sender of some blocks asked, with those of them that are verified and news. */

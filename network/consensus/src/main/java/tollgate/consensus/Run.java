@@ -84,7 +84,7 @@ final class Run implements Recovery.Progress {
     safetyWatch = new SafetyWatch(context, application, order, archive, recovery, record);
     placement = new Placement(context);
     clockWatch = new ClockWatch(context, order, placement);
-    lanes = new Lanes(context, application, order, delivery);
+    lanes = new Lanes(context, application, order, delivery, placement, this::onBlocksTaken);
     blockServer = new BlockServer(context, chain, order.blocks(), archive);
     agreement =
         new Agreement(
@@ -96,6 +96,7 @@ final class Run implements Recovery.Progress {
             placement,
             safetyWatch,
             this::onCertified,
+            this::onHeardFinal,
             application);
     agreement.restore(votes);
   }
@@ -158,9 +159,7 @@ final class Run implements Recovery.Progress {
       }
       case Message.Blocks blocks -> {
         lanes.onBlocks(peer, blocks);
-        if (chain.backlogCuts() > 0 || agreement.awaitsBlocks()) {
-          advance();
-        }
+        onBlocksTaken();
       }
       case Message.Cuts cuts -> {
         lanes.gaps().onCuts(peer, cuts);
@@ -409,6 +408,21 @@ final class Run implements Recovery.Progress {
         application.onFinalization(certificate);
       }
       deliver();
+    }
+  }
+
+  /** See {@link Rider}. */
+  private void onHeardFinal(Ballot finalized) {
+    if (chain.isLinkedUp()) {
+      chain.decideUpTo(finalized.digest());
+      agreement.brake().onFinalized(finalized.number());
+      deliver();
+    }
+  }
+
+  private void onBlocksTaken() {
+    if (!context.peers().isMuted() && (chain.backlogCuts() > 0 || agreement.awaitsBlocks())) {
+      advance();
     }
   }
 

@@ -86,6 +86,18 @@ final class Tally {
     return covers(votersMin) ? sumOf(disjointParts()) : Optional.empty();
   }
 
+  /** Whether a quorum, ourselves among them, have each sent us their own vote. */
+  boolean hasFirstHandQuorumWithUs() {
+    return singleVoters.get(context.self()) && singles.size() >= context.committee().quorum();
+  }
+
+  /** The unverified sum of such votes: of some voters if we hold all theirs, and else of all. */
+  Optional<Votes> firstHandDraft(BitSet preferred) {
+    List<Part> parts = new ArrayList<>(singles.values());
+    parts.removeIf(single -> !preferred.get(single.sender));
+    return sumOf(parts.size() == preferred.cardinality() ? parts : List.copyOf(singles.values()));
+  }
+
   Optional<Certificate> certificate() {
     return verified(context.committee().quorum(), context.committee()::certify);
   }

@@ -86,6 +86,13 @@ final class Costs {
       }
 
       @Override
+      public boolean areBothTrue(Sum first, Sum second) {
+        boolean isOneKey = first.members().equals(second.members());
+        charge(BLS_VERIFY_MICROS * (isOneKey ? 1.15 : 1.4));
+        return scheme.areBothTrue(first, second);
+      }
+
+      @Override
       public Optional<Bytes> add(List<Bytes> votes) {
         charge(BLS_ADD_MICROS * votes.size());
         return scheme.add(votes);

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -33,7 +32,6 @@ final class Sockets {
   private static final int CONNECT_MILLIS_MAX = 3_500;
 
   private static final int RESOLVERS_MAX = 4;
-  private static final int READ_BYTES_MAX = 32 << 10;
 
   private final Loop loop;
   private final EventLoop eventLoop;
@@ -134,8 +132,6 @@ final class Sockets {
         random.nextInt(deadlines.idleSecondsMax() / 2, deadlines.idleSecondsMax()));
     config.setTcpKeepIntvl(deadlines.silenceMillis() / 1_000);
     config.setWriteBufferWaterMark(new WriteBufferWaterMark(16 << 10, 48 << 10));
-    // A peer that floods gets one read a turn, like everyone else.
-    config.setRecvByteBufAllocator(
-        new FixedRecvByteBufAllocator(READ_BYTES_MAX).maxMessagesPerRead(1));
+    config.setRecvByteBufAllocator(new SharedReads());
   }
 }
