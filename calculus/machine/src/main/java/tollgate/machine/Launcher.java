@@ -74,7 +74,11 @@ final class Launcher {
     cut.books().debit(demand);
     Hash payer = instance.purses().getFirst();
     cut.placeholders()
-        .begin(author, deployment.intent(), Stack.of(id, payer, deposit.tokensForProgram()));
+        .begin(
+            author,
+            deployment.intent(),
+            Stack.of(id, payer, deposit.tokensForProgram()),
+            deposit.wayOutUnits());
     cut.deposits().begin(run, Stack.of(id, payer, deposit.tokensForTerms()));
     if (deposit.keptId() != null) {
       cut.placeholders().keep(deposit.keptId());

@@ -160,6 +160,8 @@ public final class Machine {
       cut.placeholders().settlePrograms();
       scheduler.refund(started.size(), isOpen);
       cut.placeholders().closePurses(Machine.this::held);
+      long takenUnits = cut.deposits().usage().keptUnits() + state.reserves().units();
+      state.reserves().refillFrom(cut.ceiling().units() - takenUnits);
       state.commit();
       return outcomeOf(cut, scheduler.pacing());
     }

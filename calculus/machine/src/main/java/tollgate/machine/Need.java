@@ -28,6 +28,7 @@ import tollgate.machine.value.Weight;
  * @param payees the addresses among its arguments and purses that its root pays
  * @param spareBytes what its payer has chosen to put up for besides, so that its run never waits
  * @param intentBytes the size of what was signed, if that may be kept
+ * @param wayOutUnits the room that it buys for calls to it in a full ledger: see {@link WayOut}
  */
 public record Need(
     Instance instance,
@@ -35,8 +36,12 @@ public record Need(
     Growth growth,
     List<Hash> payees,
     long spareBytes,
-    int intentBytes) {
+    int intentBytes,
+    long wayOutUnits) {
   private static final Gate TAKES_SPARE_BYTES = Gate.since(5);
+
+  /** A small message that waits in a join, such as a vote. */
+  private static final int JOINED_UNITS = 3;
 
   private static final int SMALL_ROOT_BYTES_MAX = 1024;
 
@@ -49,8 +54,16 @@ public record Need(
         profile,
         growth,
         payeesOf(instance, profile),
-        edition.has(TAKES_SPARE_BYTES) ? spareBytesOf(instance) : 0,
-        profile.mayStay() && edition.has(Intents.ARE_KEPT) ? intent.get().length() : 0);
+        edition.has(TAKES_SPARE_BYTES) ? bytesIn("spareBytes", instance) : 0,
+        profile.mayStay() && edition.has(Intents.ARE_KEPT) ? intent.get().length() : 0,
+        edition.has(Reserves.ARE_PAID_FOR) ? wayOutOf(instance, profile) : 0);
+  }
+
+  private static long wayOutOf(Instance instance, Profile profile) {
+    return instance.labels().isEmpty()
+        ? 0
+        : Math.max(Reserves.WAY_OUT_UNITS, (long) JOINED_UNITS * profile.joinedBinds())
+            + Tariff.units(bytesIn("wayOutBytes", instance));
   }
 
   /**
@@ -66,7 +79,9 @@ public record Need(
     }
     long bytes = profile.rootBytes() + profile.rootCopies() * growth.valueBytes();
     long forProgram =
-        profile.mayStay() ? Weight.unitsOf(instance.program()) + Intents.unitsOf(intentBytes) : 0;
+        profile.mayStay()
+            ? Weight.unitsOf(instance.program()) + Intents.unitsOf(intentBytes) + wayOutUnits
+            : 0;
     long units =
         forProgram
             + Tariff.units(spareBytes)
@@ -74,7 +89,8 @@ public record Need(
     for (Hash payee : payees) {
       units += isNew.test(payee) ? 1 : 0;
     }
-    return new Deposit(units, tariff.tokensFor(units), tariff.tokensFor(forProgram), all, null);
+    return new Deposit(
+        units, tariff.tokensFor(units), tariff.tokensFor(forProgram), wayOutUnits, all, null);
   }
 
   /**
@@ -100,7 +116,7 @@ public record Need(
   /** The units to set aside when a plain deployment is accepted. */
   public static long roomOf(Instance instance, Deposit deposit) {
     return Math.max(deposit.units(), unitsOfLargeRoot(instance))
-        + (instance.labels().isEmpty() ? 0 : Reserves.WAY_OUT_UNITS);
+        + (instance.labels().isEmpty() || deposit.wayOutUnits() > 0 ? 0 : Reserves.WAY_OUT_UNITS);
   }
 
   /**
@@ -144,10 +160,10 @@ public record Need(
     return bytes;
   }
 
-  private static long spareBytesOf(Instance instance) {
+  private static long bytesIn(String parameter, Instance instance) {
     List<Header.Parameter> parameters = instance.program().program().header().parameters();
     for (int i = 0; i < parameters.size(); i++) {
-      if (parameters.get(i).name().equals("spareBytes")
+      if (parameters.get(i).name().equals(parameter)
           && instance.arguments().get(i) instanceof Data.Int(long bytes)) {
         return Math.clamp(bytes, 0, Tariff.CAPACITY_BYTES_MAX);
       }

@@ -14,7 +14,6 @@ import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Intents;
-import tollgate.machine.state.Reserves;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.state.Term.Placeholder.Subject;
@@ -31,7 +30,7 @@ final class Placeholders {
 
   private static final long OPEN_ID_MS = 10_000;
 
-  private record Started(Author author, Supplier<Bytes> intent, Stack deposit) {}
+  private record Started(Author author, Supplier<Bytes> intent, Stack deposit, long wayOutUnits) {}
 
   /** A purse whose tokens are all held is open, for the merge as well as here. */
   static final Gate KNOWS_EMPTY_PURSES = Gate.since(5);
@@ -57,8 +56,8 @@ final class Placeholders {
   }
 
   /** Sets the deposit for a program aside until it is known whether the program stays. */
-  void begin(Author author, Supplier<Bytes> intent, Stack deposit) {
-    started.add(new Started(author, intent, deposit));
+  void begin(Author author, Supplier<Bytes> intent, Stack deposit, long wayOutUnits) {
+    started.add(new Started(author, intent, deposit, wayOutUnits));
   }
 
   /** Keeps an id, whose deposit has been debited. */
@@ -115,7 +114,7 @@ final class Placeholders {
         Subject subject = Subject.program(author.serial());
         deposits.add(new Placeholder(state.takeSerial(), subject, units), each.deposit());
         if (!author.labels().isEmpty()) {
-          state.reserves().setWayOut(author.serial(), Reserves.WAY_OUT_UNITS);
+          state.reserves().openWayOut(author.serial(), each.wayOutUnits());
         }
       } else {
         deposits.refund(each.deposit());
@@ -141,7 +140,7 @@ final class Placeholders {
     Subject program = state.directory().takeReleased();
     Subject released = program != null ? program : state.directory().idKeptUntilBefore(timeMs);
     if (program != null) {
-      state.reserves().setWayOut(program.id().w3(), 0);
+      state.reserves().closeWayOut(program.id().w3());
     }
     if (program == null && released != null && state.edition().has(KEEPS_OPEN_IDS)) {
       refundOrKeep(Objects.requireNonNull(state.directory().placeholder(released)), timeMs, isOpen);

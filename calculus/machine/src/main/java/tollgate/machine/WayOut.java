@@ -60,6 +60,7 @@ public record WayOut(Accepted call, long freeUnits) {
       kept += Weight.unitsOf(call.instance().program());
       kept += Intents.unitsOf(call.intent().get().length());
     }
+    giveBackToContracts(-kept, byAuthor, state);
     boolean fits = kept <= freeUnits || takeFromAContract(kept - freeUnits, byAuthor, state);
     return new Trial(
         fits ? Verdict.FITS : Verdict.KEEPS_TOO_MUCH,
@@ -68,13 +69,22 @@ public record WayOut(Accepted call, long freeUnits) {
         run.hasTasks());
   }
 
+  /** What a contract's own code frees goes to its way out, before a stranger can take it. */
+  private void giveBackToContracts(long freedUnits, Map<Long, Long> byAuthor, State state) {
+    long left = freedUnits;
+    for (Publication imported : call.imports()) {
+      long author = imported.author().serial();
+      left -= state.reserves().refill(author, Math.min(left, -byAuthor.getOrDefault(author, 0L)));
+    }
+  }
+
   /** Only what a contract's own code adds counts, or any importer could use its way out up. */
   private boolean takeFromAContract(long units, Map<Long, Long> byAuthor, State state) {
     for (Publication imported : call.imports()) {
       long author = imported.author().serial();
       long left = state.reserves().wayOutOf(author);
       if (units <= Math.min(left, byAuthor.getOrDefault(author, 0L))) {
-        state.reserves().setWayOut(author, left - units);
+        state.reserves().useWayOut(author, units);
         return true;
       }
     }

@@ -144,6 +144,6 @@ final class Post {
     Deposit usual = machine.needOf(instance).deposit(tariff, List.of(name.growth()), _ -> false);
     long tokens = tariff.tokensFor(units);
     return new Deposit(
-        units, tokens, Math.min(tokens, usual.tokensForProgram()), usual.growth(), null);
+        units, tokens, Math.min(tokens, usual.tokensForProgram()), 0, usual.growth(), null);
   }
 }

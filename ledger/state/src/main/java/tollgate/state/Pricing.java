@@ -157,7 +157,7 @@ final class Pricing {
     long units = call.depositUnits();
     return units == 0
         ? Deposit.NONE
-        : new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
+        : new Deposit(units, tariff.tokensFor(units), 0, 0, Growth.NONE, null);
   }
 
   /** Whether the ledger would take a candidate if it kept so many more units. */

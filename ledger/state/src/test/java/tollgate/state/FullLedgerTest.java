@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -108,7 +107,6 @@ class FullLedgerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/way-out-runs-out.md", withExceptions = AssertionError.class)
   void norOneThatNeedsSixVotes() {
     String source =
         SAFE.replace("_ <- votes & _ <- votes", "_ <- votes" + " & _ <- votes".repeat(5));
@@ -119,6 +117,53 @@ class FullLedgerTest {
     run(many(6, i -> exchange.callOf(i, "import vote\nvote!(1)", safe, "vote")));
 
     assertThat(exchange.money(5)).isEqualTo(MONEY + 500);
+  }
+
+  @Test
+  void aWayOutIsRefilledByWhatItsContractFrees() {
+    String pairs =
+        """
+        new vote, votes in {
+          publish vote | contract vote(@n: Nat) = { if (n > 0) { votes!(n) } } |
+          for (_ <= votes & _ <= votes) { Nil }
+        }""";
+    CheckedCut.Entry gate = exchange.deploy(0, pairs);
+    run(List.of(gate));
+    Published log = story.deployPlain("log", LOG);
+    fill(log);
+    List<CheckedCut.Entry> votes =
+        many(12, i -> exchange.callOf(i % 8, "import vote\nvote!(1)", gate, "vote"));
+
+    for (CheckedCut.Entry vote : votes) {
+      run(List.of(vote));
+      fill(log);
+    }
+
+    assertThat(votes).map(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void aDeployerCanBuyALargerOneAndGetsItsDepositBack() {
+    String source = "param wayOutBytes: Nat\n" + LOG;
+    long before = exchange.ledger.held(Exchange.main(0).address());
+    CheckedCut.Entry diary = exchange.deploy(0, source, new Data.Int(20_000));
+    run(List.of(diary));
+    assertThat(exchange.ledger.held(Exchange.main(0).address()) - before)
+        .isGreaterThanOrEqualTo(Tariff.units(exchange.committedBytes()) - 16);
+    CheckedCut.Entry other = exchange.deploy(1, LOG);
+    run(List.of(other));
+    fill(new Published("log", other));
+
+    List<CheckedCut.Entry> lines = many(30, i -> line(i % 8, new Published("log", diary), "x"));
+    run(lines);
+
+    assertThat(lines).map(exchange::fate).containsOnly("EXECUTED");
+    run(
+        List.of(
+            line(1, new Published("log", diary), ""), line(1, new Published("log", other), "")));
+    exchange.runOut();
+    assertThat(exchange.committedBytes()).isEqualTo(exchange.ledger.keptBytes());
+    assertThat(exchange.ledger.held(Exchange.main(0).address())).isEqualTo(before);
   }
 
   @Test

@@ -42,6 +42,8 @@ final class Pager {
   static final long MIDWAY = -12;
   static final long FREE_LABELS = -13;
   static final long WAYS_OUT = -14;
+  static final long PAID_WAYS_OUT = -15;
+  static final long USED_WAYS_OUT = -16;
 
   static final String TOO_MUCH = "one activation may not read so much of the state";
 

@@ -17,6 +17,7 @@ import tollgate.machine.flow.Outlets;
  * @param passesAnImportOn whether any code but its root may send to an import
  * @param rootWork what it may do before its root sends
  * @param allWork what its own code may do before any other send
+ * @param joinedBinds how many messages its joins may keep waiting for a last one
  */
 public record Profile(
     long rootBytes,
@@ -29,7 +30,8 @@ public record Profile(
     Outlets outlets,
     boolean passesAnImportOn,
     Detour rootWork,
-    Detour allWork) {
+    Detour allWork,
+    int joinedBinds) {
   /** What its own code may do before it sends to an import. */
   public Detour detour() {
     return passesAnImportOn ? allWork : rootWork;

@@ -84,6 +84,7 @@ final class Profiler {
   private boolean passesAnImportOn;
   private boolean mayLoop;
   private boolean funds;
+  private int joinedBinds;
   private long checkTicks;
   private long largeUses;
   private long rootCheckTicks;
@@ -127,7 +128,8 @@ final class Profiler {
         code.flow().outlets(),
         profiler.passesAnImportOn,
         new Detour(Detour.Loop.NONE, profiler.rootCheckTicks, profiler.rootLargeUses),
-        profiler.allWork());
+        profiler.allWork(),
+        profiler.joinedBinds);
   }
 
   private Detour allWork() {
@@ -212,6 +214,7 @@ final class Profiler {
   private Cost cost(Proc.Receive receive) {
     reachesOut |= receive.deadline() != null || !code.flow().site(receive).isOnNewNames();
     mayLoop |= receive.persistent();
+    joinedBinds += receive.binds().size() - 1;
     hasDeadlines |=
         receive.deadline() != null
             && !(receive.deadline().timeMs() instanceof Expr.Apply(_, Op op, _) && op == Op.NOW);
