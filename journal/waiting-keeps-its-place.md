@@ -10,6 +10,7 @@
 | `Reason` | Why it waits, and the one table of what each reason keeps |
 | `Lines`, `QueueOrder` | Which queued ones are first in all their lines, and the order in which a cut takes them |
 | `Lineup`, `RunInOrder` | Hold the merge and the run to the lines |
+| `Queueing`, `Tickets`, `Earmarks` | Who gets a place, the work that it declares, and the funds that are kept for it |
 | `TurnOrder`, `DueTurns`, `CutTimes` | Services' timers, upgrades and ends in the same lines |
 | The machine's `Clock` | One time for plain contracts, which passes through the times of waiting calls |
 | `RunWithOvertaking`, `Deadlines` | Rules 8 and earlier, unchanged |
@@ -43,11 +44,12 @@ Next, a service's message and a plain call of the same time changed places. We b
 
 Of 24 seeds, five then still differed. One had two services' timers due in the same millisecond, whose order was never promised, and the history now avoids that. In the others that we read, timers had later times than they should. Cuts had 400,000 ticks, and their share for timers seems too small to load the five services. That is the rule's stated end, so the test's tiny cuts were raised from 400,000 ticks to 1.6 million, after it had failed. At 400,000, timers still lose their times. It does show that the end is near: the mark is one for all services.
 Two seeds then differed by one cut: the log lacked the cut in which the queue had emptied.
-Of 40 seeds, 39 now agree. **Seed 40 still differs:** a service's message and a plain call of the same time change places, and the cause is unknown. CI runs seeds 1 to 4.
+Of 40 seeds, 39 then agreed. In seed 40 a service's message and a plain call of the same time changed places once more. The message had been launched early, and the prompt bucket was empty when the clock reached it, while a new call always has its least slice. Such a call now waits until that message has been served. CI runs seeds 1 to 4.
 
 Reading found one more. A queued call lost its place if its lines had grown, and so whenever an upgrade that adds an import was posted ahead of it. That upgrade is due after the call's time, so only an import that was unknown at its arrival counts now.
 
-A model tester then broke the rule three times: by [a posted upgrade](bugs/posted-upgrade-makes-timely-bids-late.md), by [a call on trial](bugs/late-call-on-trial-passes-a-timely-timer.md), and by [free calls that hold a line](bugs/free-calls-hold-any-service.md), which is still open.
+A model tester then broke the rule three times: by [a posted upgrade](bugs/posted-upgrade-makes-timely-bids-late.md), by [a call on trial](bugs/late-call-on-trial-passes-a-timely-timer.md), and by [free calls that hold a line](bugs/free-calls-hold-any-service.md).
+Its leads from reading gave three more: [a lot that was called retired](bugs/lot-is-called-retired-before-its-extension.md), [a late bid that passed a close](bugs/queue-uses-up-the-patience-for-timers.md) and [free trials](bugs/free-trials-hold-plain-contracts.md), which is still open. Random histories found [a halt](bugs/one-call-halts-all-plain-contracts.md).
 These held: 400 calls and a 50 ms timer behind a queue gave 954 events in order, payments took under 1 s beside 3,000 slow plain calls, and in a full ledger 20 votes that waited 13 s all counted. It did not try restarts, handovers, accounts or the switch from rules 8.
 
 ## Cost
@@ -60,23 +62,16 @@ These held: 400 calls and a 50 ms timer behind a queue gave 954 events in order,
 
 | What | How |
 |---|---|
-| Doors admit heavy calls faster than they run, so lines can be minutes long | `Ticket.ticks` is each queued one's declared work. Sum it by line in `Lines`, give it in `QueueLoad`, and have doors refuse a call whose line holds over a second or two. Drop the door's own shadow of the queue. Add the metric and the alert |
-| Funds are checked at its turn. So a sender can drain or fill a purse once it knows more, and so call off or arm a queued call. A plain call can also read a service's later state through a view | Debit the demand when a call is queued, in its first receipt. Keep a last time with each service, and let a view of a later one end the run's claim to the old time |
-| Payments and draws on an asset stand in no line. A queued freeze can be overtaken, and so can a payment to a service's address | A shared place in the issuer's line, as signers have in an account's |
-| A receipt does not say that a call lost its place, or which time it saw then | A note under the zero address, as `after H` is |
-| One flood of timers gives every overdue timer a later time | Keep that mark with each service |
-| A way out is not refilled or paid for, and services reserve no room | Add its units to the program's deposit, refill it from what the contract frees, and let anyone top it up |
-| Six refusals share `no-room` | Let clients pass over unknown tags first |
-| An unfunded entry can be queued | Refuse one whose payer lacks its fuel. That alone does not help, since a program of no steps needs none |
-| A payment that is signed again by other keys has another id | Remember the id without approvers, seats and role, once accepted |
+| A plain call can read a service's later state through a view | Keep a last time with each service, and let a view of a later one end the run's claim to the old time |
+| Payments and draws on an asset stand in no line. [A queued freeze can be overtaken](bugs/payment-passes-a-queued-freeze.md), and so can a payment to a service's address | A shared place in the issuer's line, as signers have in an account's |
+| A receipt does not say that a call lost its place, or which time it saw then. The audit assumes that none did | A note under the zero address, as `after H` is |
+| One flood of timers gives a later time to every overdue timer that may call another contract. Those of a service that imports nothing keep theirs | While turns are left unseen, note the time in each service that is touched |
+| Services reserve no room | Let one buy a way out, as a plain contract does |
 
 ## Leads
 
-The tester has these from reading. None has been shown or ruled out.
+These are from reading, and have no test.
 
-- `CutStanding.hasEndedFor` ignores another service's waiting timer that will extend the end, so a bid may be refused as `import-retired` by a lot that goes on. Its one run stalled, for an unknown reason.
-- In a full ledger, a free trial that fails after four slices takes a whole cut's trials, and so may hold all plain contracts for free.
-- One call that imports both a flooded service and a victim passes the whole wait on to the victim.
-- An account's line drains one time a cut (`awaitsKeys`), so one change a cut may keep a backlog for good.
-- `putSlowestAside` counts 10 s spent in the queue as spent on timers, so a late call may pass a deadline at once.
-- `adoptQueue` gives the calls of rules 8 old times after services have seen later ones.
+- One call that imports both a flooded service and a victim passes the whole wait on to the victim. That follows from the rule, and the promises now say so. Only the doors bound it.
+- An account's line drains one time a cut (`awaitsKeys`), so one change a cut keeps a backlog as long as it is. It cannot grow by that, only the account's own keys and guardians can feed it, and a cancel keeps its time.
+- At the switch, the calls that rules 8 queued keep their old times though services may have seen later ones. A later time would cost them their deadlines.

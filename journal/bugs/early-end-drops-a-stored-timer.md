@@ -3,7 +3,7 @@
 - Ids: none
 - Status: open
 - Found by: a model tester, trying other inputs of [a fixed kind](late-timer-loses-its-else.md)
-- Test: [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail
+- Test: [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail. [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) passes
 
 **Seen.** A payroll that 0.7.0 built paid 10 a period, and the rest in its timer's `else`. A call moved its end before the next period, and the worker got 10 of 50.
 
@@ -17,7 +17,7 @@
 | Sets itself again from a stack | Its `else`, at the end, unless that returns in place of code which has run, or aborts |
 | Any other | Its turn, at its own time. Calls stay refused, and `on end` waits |
 
-A timer now keeps its place in the code, its caller and the locals that its `else` uses, up to 256 bytes. After an upgrade that `else` is gone, and the timer keeps its turn.
+A timer now keeps its place in the code, its caller and the locals that its `else` uses, up to 256 bytes. From rules 9 one that a stack pays for keeps larger ones too, for a larger deposit. After an upgrade that `else` is gone, and the timer keeps its turn.
 
 **A timer from before the switch** kept none of these. It is settled only if its method and its time leave no doubt that an `else` is owed, and its locals are then taken from its arguments. If another place could have set it, or the service has been upgraded, it is dropped as before. No rule can do better, since the same stored bytes then stand for a timer that is owed and one that is not. Each timer that a chain sets after the switch is covered.
 

@@ -15,4 +15,4 @@
 
 **Cost.** A sender whose purse cannot cover the *bounds* of all its queued calls at once loses the places of the later ones.
 
-**Left,** all by reading. A change of keys still stops a queued call, by design. A plain call that its cut had no time to weigh has no earmark for the part of its deposit that its imports add. A call that rules 8 queued has none at all. The freeze and the view are in [the design's list](../waiting-keeps-its-place.md#left).
+**Left,** all by reading. A change of keys still stops a queued call, by design. A plain call that its cut had no time to weigh has no earmark for the part of its deposit that its imports add. A call that rules 8 queued has none at all. [The freeze](payment-passes-a-queued-freeze.md) is open, and the view is in [the design's list](../waiting-keeps-its-place.md#left).

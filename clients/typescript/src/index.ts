@@ -59,6 +59,8 @@ export {
   type Fault,
   type FinalReceipt,
   isFinal,
+  type NoRoomReason,
+  noRoomReason,
   type Receipt,
   type Refusal,
 } from "./receipt.js";

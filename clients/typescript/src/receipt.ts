@@ -216,6 +216,22 @@ function decodeFault(from: Decoder): Fault {
   };
 }
 
+const OPENINGS = [
+  ["over-ceiling", /^the \d+ tokens that this asks of its payer/],
+  ["over-allowance", /^\d+ (tokens|of asset \w+) under its limited key's allowance/],
+  ["not-authorized", /^a deployment that is not authorized by/],
+  ["too-slow", /^so much work ahead of the deadlines/],
+  ["crowded-names", /^reading all that waits on the open names/],
+  ["twin", /^a second run of this deployment/],
+] as const;
+
+export type NoRoomReason = (typeof OPENINGS)[number][0] | "full-ledger";
+
+/** Which of the refusals that share the code `no-room` one is. After `twin`, do not pay again. */
+export function noRoomReason(refusal: { readonly what: string }): NoRoomReason {
+  return OPENINGS.find(([, opening]) => opening.test(refusal.what))?.[0] ?? "full-ledger";
+}
+
 function decodeRefusal(from: Decoder): Refusal {
   const code = from.tag([
     "short-of-funds",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
@@ -35,7 +36,10 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
   /** Before, every such timer was dropped. */
   static final Gate IS_OWED_A_TURN = Gate.since(8);
 
-  /** No deposit covers them, so they may weigh no more than the timer's least one. */
+  /** A stack that pays for a timer also pays for keeping large locals. */
+  static final Gate KEEPS_LARGE_LOCALS = Gate.since(9);
+
+  /** If no deposit covers them, they may weigh no more than the timer's least one. */
   private static final int LOCALS_BYTES_MAX = 256;
 
   /**
@@ -43,21 +47,35 @@ record Outliving(@Nullable OwedElse late, Frame frame, boolean keepsItsTurn) {
    * and otherwise the program's hash, the place's index, its locals if they can be kept, its caller
    * if it has one, and whether the else only tells.
    */
-  static Value originOf(Deployed service, List<OwedElse> all, int index, Frame frame) {
+  static Value originOf(
+      Deployed service, List<OwedElse> all, int index, Frame frame, long paidUnits) {
     if (index < 0) {
       return Value.Items.UNIT;
     }
-    Value[] locals =
-        all.get(index).locals().stream().map(it -> frame.slots[it]).toArray(Value[]::new);
-    Value kept = Value.Items.tuple(locals);
-    boolean canBeKept =
-        kept.size() <= LOCALS_BYTES_MAX && Stream.of(locals).noneMatch(Stack.class::isInstance);
+    Value kept = localsOf(all.get(index), frame);
     return Value.Items.tuple(
         Value.of(service.program().hash()),
         new Value.Int(index),
-        canBeKept ? kept : Value.Items.UNIT,
+        unitsOf(kept) <= paidUnits ? kept : Value.Items.UNIT,
         frame.caller == null ? Value.of("") : Value.of(frame.caller),
         Value.of(all.get(index).onlyTells()));
+  }
+
+  /** The deposit that it takes to keep the locals of a place, beside the timer's own. */
+  static long unitsToKeep(OwedElse place, Frame frame) {
+    return unitsOf(localsOf(place, frame));
+  }
+
+  private static long unitsOf(Value locals) {
+    return Tariff.units(Math.max(0, locals.size() - LOCALS_BYTES_MAX));
+  }
+
+  /** None if a stack is among them. */
+  private static Value localsOf(OwedElse place, Frame frame) {
+    Value[] locals = place.locals().stream().map(it -> frame.slots[it]).toArray(Value[]::new);
+    return Stream.of(locals).anyMatch(Stack.class::isInstance)
+        ? Value.Items.UNIT
+        : Value.Items.tuple(locals);
   }
 
   static Outliving of(Layout.Timer timer, Deployed service, ServiceCut cut) {

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.OwedElse;
 import tollgate.kernel.service.Prices;
@@ -56,6 +57,12 @@ record Timers(Transaction transaction, Scope scope) {
     List<OwedElse> owed = transaction.cut.owedElses(service);
     int place = indexOf(term, owed);
     long steps = held.steps();
+    long localsUnits =
+        fuel != null && place >= 0 && transaction.cut.has(Outliving.KEEPS_LARGE_LOCALS)
+            ? Outliving.unitsToKeep(owed.get(place), setter)
+            : 0;
+    long room = held.room() + localsUnits;
+    transaction.cut.count(localsUnits * Tariff.UNIT_BYTES);
     Hash payer = transaction.payer;
     if (fuel == null) {
       // The setter's cost covers both the timer and its else.
@@ -67,7 +74,7 @@ record Timers(Transaction transaction, Scope scope) {
     } else if (transaction.lack == Transaction.Lack.ROOM) {
       return "the ledger is too full for this timer";
     } else {
-      long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
+      long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(room);
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
         return "the stack has too few tokens to pay for the timer";
       }
@@ -75,14 +82,15 @@ record Timers(Transaction transaction, Scope scope) {
       payer = fuel.home();
       transaction.accounts.handovers.useUp(fuel.split(tokens));
       transaction.accounts.holdFuel(payer, held.steps(), service.id());
-      transaction.accounts.holdDeposit(payer, held.room(), service.id());
+      transaction.accounts.holdDeposit(payer, room, service.id());
       transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));
     }
     int number = service.timerNumber(method);
-    Value origin = owed.isEmpty() ? null : Outliving.originOf(service, owed, place, setter);
+    Value origin =
+        owed.isEmpty() ? null : Outliving.originOf(service, owed, place, setter, localsUnits);
     Layout.Timer timer =
         new Layout.Timer(
-            filedMs, transaction.deployment, payer, steps, held.room(), number, stored, origin);
+            filedMs, transaction.deployment, payer, steps, room, number, stored, origin);
     scope.state().add(timer, askedMs);
     if (isStarting() && !TimedMethods.goesOnIfUnset(term)) {
       transaction.neededUntilMs = Math.max(transaction.neededUntilMs, filedMs);

@@ -39,7 +39,11 @@ public sealed interface Refusal {
   record TypeConflict(String name) implements Refusal {}
 
   /** The validators have no room for what it could keep, or for a purse that it could open. */
-  record NoRoom(String what) implements Refusal {}
+  record NoRoom(String what) implements Refusal {
+    public NoRoomReason reason() {
+      return NoRoomReason.of(what);
+    }
+  }
 
   /** As {@link ShortOfFunds}, of a purse's balance in an asset. */
   record ShortOfAsset(Hash asset, Hash purse, long demand, long available, long outstanding)

@@ -148,8 +148,9 @@ final class CutStanding implements LedgerView<Candidate> {
     if (frozen != null) {
       return refuse(frozen);
     }
+    // Nor may it wait for funds in the merge's way, which has later ones on its purse wait too.
     if (lineup != null && earmarks.standInTheWayOf(candidate)) {
-      return delayFor(Reason.EARMARKS, candidate);
+      return delayFor(earmarks.isOverdrawn(candidate) ? Reason.SENDER : Reason.EARMARKS, candidate);
     }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
       return delayFor(Reason.LOOK_UP, candidate);

@@ -51,14 +51,14 @@ final class Earmarks {
     return false;
   }
 
-  /** Whether its purses cover it only with what others have earmarked. */
+  /** Whether it would need what others have earmarked. */
   boolean standInTheWayOf(Candidate candidate) {
     Demand demand = candidate.demand();
     for (int part = 0; queue.size() > 0 && part < demand.size(); part++) {
       Hash purse = demand.purse(part);
       long more = queue.earmarked(purse) == 0 ? 0 : beyondItsOwn(candidate, part);
       if (more > 0 && more > freeIn(purse)) {
-        return !isOverdrawn(candidate);
+        return true;
       }
     }
     return false;

@@ -21,7 +21,7 @@ import tollgate.merge.Ruling;
  * can be set aside for it. A call that does not fit may still be a {@link WayOut}.
  */
 final class Reservations {
-  /** Trials are free to their payers, so a cut begins none after so much of them. */
+  /** Trials are free to their payers, so a busy cut begins none after so much of them. */
   private static final long TRIAL_TICKS_MAX = 500_000;
 
   /** Finding and loading what a trial needs, and undoing it. */
@@ -153,13 +153,17 @@ final class Reservations {
   /**
    * Tries the calls that the merge accepted on trial, in their order, once the direct calls have
    * run. Returns those that are to run. Any that it has not refused either must wait.
+   *
+   * @param idleTicks what the cut has left. Trials get half, since those that pass run again
    */
-  List<WayOut> tryAll(List<Candidate> candidates, BiConsumer<Candidate, Ruling> refuse) {
+  List<WayOut> tryAll(
+      List<Candidate> candidates, long idleTicks, BiConsumer<Candidate, Ruling> refuse) {
+    long ticksMax = Math.max(TRIAL_TICKS_MAX, idleTicks / 2);
     List<Candidate> pending = new ArrayList<>(candidates);
     List<Accepted> calls = new ArrayList<>();
     pending.forEach(it -> calls.add(it.accepted(it.id(), pricing.imports())));
     List<WayOut> passed = new ArrayList<>();
-    while (passed.size() < calls.size() && ticks < TRIAL_TICKS_MAX) {
+    while (passed.size() < calls.size() && ticks < ticksMax) {
       passed.clear();
       List<WayOut.Trial> trials = trialsOf(calls, direct.unitsLeft(), true);
       for (WayOut.Trial trial : trials) {

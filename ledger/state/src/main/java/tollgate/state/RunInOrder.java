@@ -16,6 +16,7 @@ import tollgate.machine.Accepted;
 import tollgate.machine.Machine;
 import tollgate.machine.Outcome;
 import tollgate.machine.WayOut;
+import tollgate.machine.state.Cost;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Refusal;
 import tollgate.runtime.Services;
@@ -68,7 +69,7 @@ final class RunInOrder {
     direct.begin(order.size(), priorTicks, merged.elapsedMs(), lineup);
     walk(walk(accepted, true), false).stream().forEach(this::leave);
     direct.store(workers);
-    List<WayOut> waysOut = waysOut();
+    List<WayOut> waysOut = waysOut(priorTicks);
     List<Accepted> plain = plainInOrder();
     Machine.OpenCut open = merged.open(waysOut, plain, priorTicks, workers);
     leaveUnstarted(plain, open);
@@ -140,7 +141,7 @@ final class RunInOrder {
   }
 
   /** Refuses the calls on trial that keep too much, and leaves those that it has no time to try. */
-  private List<WayOut> waysOut() {
+  private List<WayOut> waysOut(long priorTicks) {
     Map<Hash, Integer> positions = new LinkedHashMap<>();
     for (int position = 0; position < order.size(); position++) {
       if (rulings.get(position) == Ruling.Plain.ACCEPT
@@ -148,12 +149,17 @@ final class RunInOrder {
         positions.put(order.get(position).id(), position);
       }
     }
+    if (positions.isEmpty()) {
+      return List.of();
+    }
+    long fullTicks = books.rules().cutSize().fullTicks(books.keptBytes() > Cost.WARM_BYTES_MAX);
     Map<Hash, Ruling> refusals = new HashMap<>();
     List<WayOut> passed =
         merged
             .room()
             .tryAll(
                 positions.values().stream().map(order::get).toList(),
+                fullTicks - priorTicks - direct.ticks(),
                 (failed, refusal) -> refusals.put(failed.id(), refusal));
     Set<Hash> passedIds = passed.stream().map(it -> it.call().id()).collect(Collectors.toSet());
     positions.forEach(

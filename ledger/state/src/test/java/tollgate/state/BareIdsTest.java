@@ -79,7 +79,7 @@ class BareIdsTest {
 
     exchange.cut(signedBy(10, payment));
 
-    assertThat(exchange.fate(signedBy(10, payment))).isEqualTo("no-room");
+    assertThat(exchange.reason(signedBy(10, payment))).isEqualTo("twin");
     assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
   }
 
@@ -113,7 +113,7 @@ class BareIdsTest {
 
     exchange.cut(Resigning.with(payment, it -> it.approvedBy(FIRST.name(), next.keys())));
 
-    assertThat(exchange.fate(stopped)).isEqualTo("no-room");
+    assertThat(exchange.reason(stopped)).isEqualTo("not-authorized");
     assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
   }
 

@@ -232,7 +232,7 @@ class DepositTest {
     do {
       last = run(exchange.auction("lot " + lots++, 600_000));
     } while (exchange.fate(last).equals("EXECUTED"));
-    assertThat(exchange.fate(last)).isEqualTo("no-room");
+    assertThat(exchange.reason(last)).isEqualTo("full-ledger");
     assertThat(exchange.answer(last).movements().debits()).isEmpty();
     assertThat(exchange.committedBytes()).isBetween(200L << 10, 240L << 10);
 

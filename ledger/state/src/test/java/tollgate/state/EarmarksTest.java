@@ -6,6 +6,7 @@ import static tollgate.state.Exchange.MONEY;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.service.Service;
 import tollgate.machine.Budget;
 import tollgate.state.CheckedCut.Entry;
@@ -20,9 +21,10 @@ class EarmarksTest {
           "mill",
           """
           ends never {
-            asset coin
+            freezable asset coin
             method grind() { %s }
             method give() { deposit(mint(coin, 10), caller()) }
+            method block(who: Address) { freeze(coin, who, true) }
             method bid(offer: Stack) { deposit(offer, owner) }
             method redeem(pay: Stack<coin>) { burn(pay) }
           }"""
@@ -46,10 +48,7 @@ class EarmarksTest {
 
   @Test
   void anAssetIsEarmarkedToo() {
-    story.call(1, "mill.give()", mill);
-    story.name("coin", new Service.Asset("coin", false).idIn(mill.entry().authorized().id()));
-    Published other =
-        story.deploy("other", "ends never { method take(s: Stack<coin>) { deposit(s, owner) } }");
+    Published other = takerOfCoins();
     Entry first = behindAFlood("mill.redeem(draw<coin>(wallet, 10))");
     Entry second = story.block(1, "other.take(draw<coin>(wallet, 10))", other);
 
@@ -68,6 +67,29 @@ class EarmarksTest {
     exchange.settle();
 
     assertThat(exchange.fate(bid)).isEqualTo("short-of-funds");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/payment-passes-a-queued-freeze.md",
+      withExceptions = AssertionError.class)
+  void aDrawStaysBehindAQueuedFreeze() {
+    Published other = takerOfCoins();
+    behindAFlood("mill.block(wallet)");
+    Entry escape = story.block(1, "other.take(draw<coin>(wallet, 10))", other);
+
+    exchange.cut(escape);
+    exchange.settle();
+
+    assertThat(exchange.fate(escape)).isEqualTo("frozen");
+  }
+
+  /** User 1 gets 10 of them. */
+  private Published takerOfCoins() {
+    story.call(1, "mill.give()", mill);
+    story.name("coin", new Service.Asset("coin", true).idIn(mill.entry().authorized().id()));
+    return story.deploy(
+        "other", "ends never { method take(s: Stack<coin>) { deposit(s, owner) } }");
   }
 
   private Entry behindAFlood(String body) {

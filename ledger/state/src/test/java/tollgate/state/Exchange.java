@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.TrialBalance;
 import tollgate.protocol.Window;
 import tollgate.prover.Imports;
@@ -455,6 +457,11 @@ final class Exchange {
       return "unanswered";
     }
     return answer.refusal() == null ? answer.status().name() : answer.refusal().code();
+  }
+
+  /** Of one that was refused as {@code no-room}. */
+  String reason(CheckedCut.Entry entry) {
+    return ((Refusal.NoRoom) Objects.requireNonNull(answer(entry).refusal())).reason().code();
   }
 
   /** What the ledger keeps, and what it has reserved. */

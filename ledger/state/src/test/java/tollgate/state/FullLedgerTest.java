@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -164,6 +165,46 @@ class FullLedgerTest {
     exchange.runOut();
     assertThat(exchange.committedBytes()).isEqualTo(exchange.ledger.keptBytes());
     assertThat(exchange.ledger.held(Exchange.main(0).address())).isEqualTo(before);
+  }
+
+  @Test
+  void trialsThatFailLateShareACut() {
+    assertThat(cutsBehindFreeTrials()).isLessThan(12);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/free-trials-hold-plain-contracts.md",
+      withExceptions = AssertionError.class)
+  void andHoldNoOtherCallUp() {
+    assertThat(cutsBehindFreeTrials()).isLessThan(3);
+  }
+
+  /** How long a close waits behind 40 calls that work for four slices, and are then refused. */
+  private long cutsBehindFreeTrials() {
+    CheckedCut.Entry mill =
+        exchange.deploy(
+            0,
+            """
+            new mill, go in {
+              publish mill | contract mill(@s: String) = { go!(20000, s) } |
+              contract go(@n, @s) = { if (n > 0) { go!(n - 1, s) } }
+            }""");
+    run(List.of(mill));
+    Published log = story.deployPlain("log", LOG);
+    fill(log);
+    String source = "param s: String\nimport mill\nmill!(s)";
+    List<CheckedCut.Entry> free =
+        many(
+            40,
+            i -> exchange.callOf(i % 8, source, mill, "mill", new Data.Text("x".repeat(4_000))));
+    cut(free);
+    long height = exchange.ledger.checkpoint().height();
+
+    run(List.of(line(1, log, "")));
+
+    assertThat(free).map(exchange::fate).containsOnly("no-room");
+    return exchange.ledger.checkpoint().height() - height;
   }
 
   @Test

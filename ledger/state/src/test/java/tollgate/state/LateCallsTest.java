@@ -141,7 +141,7 @@ class LateCallsTest {
         exchange.callOf(3, SLOW_RELAY.replace("go!(n)", loop), escrow, "confirm");
     exchange.cut(relay);
 
-    assertThat(exchange.fate(relay)).isEqualTo("no-room");
+    assertThat(exchange.reason(relay)).isEqualTo("too-slow");
   }
 
   @Test

@@ -123,6 +123,10 @@ class LimitedKeysTest {
     exchange.cutOf(List.of(both.subList(0, 1), both.subList(1, 2)));
     exchange.settle();
     assertThat(both).extracting(exchange::fate).containsExactlyInAnyOrder("EXECUTED", "no-room");
+    assertThat(both)
+        .filteredOn(it -> exchange.fate(it).equals("no-room"))
+        .extracting(exchange::reason)
+        .containsExactly("over-allowance");
     assertThat(left(usd)).isEqualTo(30);
   }
 

@@ -63,7 +63,7 @@ class MergeLoadsTest {
 
     assertThat(exchange.dryRun(all).refusal().code()).isEqualTo("no-room");
     assertThat(exchange.cut(all).workTicks()).isLessThan(11_000_000);
-    assertThat(exchange.fate(all)).isEqualTo("no-room");
+    assertThat(exchange.reason(all)).isEqualTo("crowded-names");
   }
 
   @Test

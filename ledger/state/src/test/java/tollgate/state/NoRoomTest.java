@@ -35,13 +35,10 @@ class NoRoomTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/no-room-has-six-meanings.md",
-      withExceptions = AssertionError.class)
   void aCeilingIsNotTakenForAFullLedger() {
     Entry capped = Resigning.with(exchange.deploy(1, "emit(1)"), it -> it.withCeiling(1));
     exchange.cut(capped);
 
-    assertThat(exchange.fate(capped)).isNotEqualTo("no-room");
+    assertThat(exchange.reason(capped)).isEqualTo("over-ceiling");
   }
 }

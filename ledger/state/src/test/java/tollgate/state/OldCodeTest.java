@@ -85,7 +85,6 @@ class OldCodeTest {
   }
 
   @Test
-  @ExpectedToFail(value = DROPPED, withExceptions = AssertionError.class)
   void norIfItsElseUsesALargeLocal() {
     assertThat(eventsOfAChainWithANoteOf(300)).containsExactly("10", "30");
   }

@@ -223,7 +223,8 @@ public final class Shapes {
       case Refusal.QueueFull full -> json.put("purse", full.purse());
       case Refusal.ImportRetired(Import wanted) -> json.put("import", wanted);
       case Refusal.ImportMissing(Import wanted) -> json.put("import", wanted);
-      case Refusal.Expired _, Refusal.TypeConflict _, Refusal.NoRoom _ -> {}
+      case Refusal.NoRoom it -> json.put("reason", it.reason().code());
+      case Refusal.Expired _, Refusal.TypeConflict _ -> {}
     }
     return json;
   }
