@@ -46,6 +46,11 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   /** So do they the one that says that it is queued, and the last of a long run. */
   static final Gate ALWAYS_NAMES_PARTIES = Gate.since(9);
 
+  /** A refusal is free, and the labels of a kept program take nothing of its block. */
+  private static final Gate LIMITS_REFUSED_LABELS = Gate.since(9);
+
+  private static final int REFUSED_LABELS_MAX = 4;
+
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
     if (books.has(Origins.ARE_TRACED)) {
@@ -58,7 +63,12 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   Receipt refused(Candidate candidate, Refusal refusal) {
     KeptId kept = candidate.deposit().keptId();
     Call call = candidate.call();
-    Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), call.names());
+    List<Name> names = call.names();
+    int countMax = call.intent().imports().size() + REFUSED_LABELS_MAX;
+    if (names.size() > countMax && edition.has(LIMITS_REFUSED_LABELS)) {
+      names = names.subList(0, countMax);
+    }
+    Effects effects = new Effects(List.of(), List.of(), List.of(), List.of(), names);
     return new Receipt(
         call.id(),
         Status.REFUSED,

@@ -128,6 +128,7 @@ class AssetsTest {
   void eachAccountThatACallDrawsOnWeighsInItsCut() {
     String draws = "refund(draw<usd>(wallet, 1))\n".repeat(16);
     int most = CutSize.ONE_CORE.deploymentsMax() / 5;
+    issue(1, 100_000);
     Applied applied =
         exchange.cutOf(
             List.of(Stream.generate(() -> story.block(1, draws)).limit(most + 9).toList()));

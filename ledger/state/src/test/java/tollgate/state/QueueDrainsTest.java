@@ -82,6 +82,21 @@ class QueueDrainsTest {
   }
 
   @Test
+  void aRefusalListsFewOfTheNamesThatItMeantToPublish() {
+    String source =
+        "purse w\nnew %s in { %s | deposit(draw(w, 5000), payer) }"
+            .formatted(
+                String.join(", ", many(64, i -> "n" + i)),
+                String.join(" | ", many(64, i -> "publish n" + i)));
+    Entry overdrawn = exchange.deploy(1, source);
+
+    exchange.cut(overdrawn);
+
+    assertThat(exchange.fate(overdrawn)).isEqualTo("short-of-funds");
+    assertThat(exchange.answer(overdrawn).effects().names()).hasSize(4);
+  }
+
+  @Test
   void aCutTellsTheWorkThatWaitsInEachLongLine() {
     Published mill =
         story.deploy(
