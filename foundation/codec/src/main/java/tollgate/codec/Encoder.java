@@ -13,6 +13,9 @@ public final class Encoder {
   /** A thread keeps its buffer only up to this size, which holds a full cut's receipts. */
   private static final int SPARE_BYTES_MAX = 1 << 20;
 
+  /** Past so many characters, the library encodes a text sooner than a loop looks through it. */
+  private static final int SHORT_TEXT = 32;
+
   private static final ThreadLocal<Encoder> SPARE = ThreadLocal.withInitial(Encoder::new);
 
   private byte[] buffer;
@@ -39,7 +42,8 @@ public final class Encoder {
 
   /** The length of a text in UTF-8. */
   public static int sizeOfText(String text) {
-    return isAscii(text) ? text.length() : text.getBytes(StandardCharsets.UTF_8).length;
+    boolean isPlain = text.length() <= SHORT_TEXT && isAscii(text);
+    return isPlain ? text.length() : text.getBytes(StandardCharsets.UTF_8).length;
   }
 
   public static boolean isAscii(String text) {

@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.util.Arrays;
+import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 
@@ -14,16 +15,20 @@ public final class Packed {
   private static final int ID = 0;
   private static final int PAYER = 4;
   private static final int CALLER = 8;
-  private static final int UNTIL_MS = 12;
-  private static final int BOUND = 13;
+
+  /** The address of its second purse, or else the payer's again. */
+  private static final int SECOND = 12;
+
+  private static final int UNTIL_MS = 16;
+  private static final int BOUND = 17;
 
   /** Its offset, above its length. */
-  private static final int RANGE = 14;
+  private static final int RANGE = 18;
 
   /** The bytes of its program, above its signatures' weight and the bit for owners. */
-  private static final int SIZES = 15;
+  private static final int SIZES = 19;
 
-  private static final int WORDS = 16;
+  private static final int WORDS = 20;
 
   private final byte[] source;
   private final long[] rows;
@@ -54,6 +59,8 @@ public final class Packed {
       entry.id().write(rows, end + ID);
       entry.payer().write(rows, end + PAYER);
       entry.parties().caller().write(rows, end + CALLER);
+      List<Hash> purses = entry.parties().purses();
+      purses.get(Math.min(1, purses.size() - 1)).write(rows, end + SECOND);
       rows[end + UNTIL_MS] = deployment.window().untilMs();
       rows[end + BOUND] = bound;
       rows[end + RANGE] = (long) offset << Integer.SIZE | length;
@@ -145,7 +152,16 @@ public final class Packed {
   public Authorized unpack(int index) {
     Deployment deployment = Deployment.decode(decoder(index), id(index));
     Hash caller = Hash.read(rows, WORDS * index + CALLER);
-    return new Authorized(deployment, Parties.of(deployment.intent(), caller, payer(index)));
+    List<Hash> purses =
+        deployment.intent().purses().size() == 1
+            ? List.of(hashAt(index, PAYER, caller))
+            : List.of(hashAt(index, PAYER, caller), hashAt(index, SECOND, caller));
+    return new Authorized(deployment, Parties.of(deployment.intent(), caller, purses));
+  }
+
+  private Hash hashAt(int index, int column, Hash likely) {
+    int at = WORDS * index + column;
+    return likely.isAt(rows, at) ? likely : Hash.read(rows, at);
   }
 
   private int offset(int index) {

@@ -12,23 +12,23 @@ public record Parties(List<Hash> signers, List<Hash> purses) {
     boolean isOwn = paying.policy().isOwnedBy(key);
     Hash policy = (isOwn ? paying.policy() : Policy.ownedBy(key)).hash();
     Hash caller = Purse.address(policy, "");
-    if (!isOwn) {
-      return of(intent, caller, paying.address());
+    Hash payer = caller;
+    if (!isOwn || !paying.isMain()) {
+      payer = isOwn ? Purse.address(policy, paying.label()) : paying.address();
     }
-    return of(intent, caller, paying.isMain() ? caller : Purse.address(policy, paying.label()));
+    return of(intent, caller, List.of(payer));
   }
 
-  /** Given the first of each. Most intents have no other. */
-  static Parties of(Intent intent, Hash caller, Hash payer) {
+  /** Given the first signer, and the first few purses. Most intents have no other. */
+  static Parties of(Intent intent, Hash caller, List<Hash> known) {
     List<PublicKey> keys = intent.signers();
     List<Hash> signers = keys.size() == 1 ? List.of(caller) : signersOf(keys, caller);
     List<Purse> named = intent.purses();
-    if (named.size() == 1) {
-      return new Parties(signers, List.of(payer));
+    if (named.size() == known.size()) {
+      return new Parties(signers, known);
     }
-    Hash[] purses = new Hash[named.size()];
-    purses[0] = payer;
-    for (int i = 1; i < purses.length; i++) {
+    Hash[] purses = known.toArray(new Hash[named.size()]);
+    for (int i = known.size(); i < purses.length; i++) {
       Purse purse = named.get(i);
       int owner = purse.isMain() ? keys.indexOf(purse.policy().keys().get(0)) : -1;
       if (owner >= 0) {

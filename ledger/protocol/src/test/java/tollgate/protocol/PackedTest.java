@@ -69,6 +69,7 @@ class PackedTest {
             .signer(BOB.publicKey())
             .purse(payer)
             .purse(other)
+            .purse(number % 2 == 0 ? other : SAVINGS)
             .build();
     if (number % 3 == 0) {
       intent = intent.approvedBy(ANN.publicKey(), List.of(new Owner(ANN.publicKey(), 1)));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -57,6 +58,7 @@ final class Entries {
   private final List<CheckedCut.Entry> entries;
 
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
+  private final Map<Hash, Verdict<Admitted>> heavyCalls = new ConcurrentHashMap<>();
 
   // By each entry's position in the cut. It has either a call and its need, or a reason.
   private final @Nullable Call[] calls;
@@ -299,7 +301,7 @@ final class Entries {
       return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
     }
     if (books.rules().admit(program) instanceof Verdict.Rejected
-        || !(entries.get(at).admittedWith(program) instanceof Verdict.Valid<Admitted>(var admitted))
+        || !(callOf(at, program) instanceof Verdict.Valid<Admitted>(var admitted))
         || WideFormulas.bar(admitted.call(), window, wideFormulasFromMs)) {
       return Dropped.Reason.INVALID;
     }
@@ -309,6 +311,14 @@ final class Entries {
       leftOut[at] = admitted.call();
     }
     return null;
+  }
+
+  /** A lane may be all copies, and a heavy call can take a hundred times its bytes to make. */
+  private Verdict<Admitted> callOf(int at, VerifiedProgram program) {
+    CheckedCut.Entry entry = entries.get(at);
+    return intake.isHeavyAt(at)
+        ? heavyCalls.computeIfAbsent(entry.authorized().id(), _ -> entry.admittedWith(program))
+        : entry.admittedWith(program);
   }
 
   private void takeIn(Call call, int at) {

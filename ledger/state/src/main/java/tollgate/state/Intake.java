@@ -45,6 +45,8 @@ final class Intake {
   /** And so many methods that it assumes of services, each of which the merge compares. */
   private static final int SIGNATURES_PER_WEIGHT = 8;
 
+  private static final int ORDINARY_WEIGHT_MAX = 3;
+
   /** Only a lying leader makes a cut with more entries. The imports of the rest are not weighed. */
   private static final int WEIGHED_CUTS_MAX = 4;
 
@@ -98,6 +100,11 @@ final class Intake {
   /** Those of the entry at a position in the last {@link #crowdedOut}. Any thread may ask. */
   List<Wanted> importsAt(int position) {
     return weighed[position].imports();
+  }
+
+  /** Likewise, whether it weighs more than an ordinary call. */
+  boolean isHeavyAt(int position) {
+    return weighed[position].weight() > ORDINARY_WEIGHT_MAX;
   }
 
   /**

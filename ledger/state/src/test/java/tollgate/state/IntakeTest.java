@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
+import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
@@ -132,6 +135,30 @@ class IntakeTest {
       assertThat(exchange.fate(payment)).isEqualTo("EXECUTED");
     }
     assertThat(exchange.fate(call)).isEqualTo("EXECUTED");
+  }
+
+  /** Each of their calls takes 14 KB to make. */
+  @Test
+  void copiesOfACallWithManyNamesShareOneCall() {
+    String source =
+        IntStream.range(0, 64)
+            .mapToObj(
+                i ->
+                    "new c in { publish c as \"%s%d\" ++ tail | contract c() = { Nil } }"
+                        .formatted("a".repeat(120), i))
+            .collect(Collectors.joining(" |\n", "param tail: String\n", ""));
+    CheckedCut.Entry first = exchange.deploy(1, source, new Data.Text("x"));
+    exchange.cut(first);
+    CheckedCut.Entry copy = Exchange.byHash(exchange.deploy(1, source, new Data.Text("y")));
+
+    Applied applied = exchange.cutOf(List.of(Collections.nCopies(10_000, copy)));
+
+    assertThat(exchange.fate(first)).isEqualTo("EXECUTED");
+    assertThat(applied.receipts()).extracting(Receipt::id).containsExactly(copy.authorized().id());
+    assertThat(applied.dropped())
+        .hasSize(9_999)
+        .allMatch(it -> it.reason() == Dropped.Reason.DUPLICATE);
+    assertThat(exchange.allocatedBytes).isLessThan(10_000 * 7_000L);
   }
 
   @Test

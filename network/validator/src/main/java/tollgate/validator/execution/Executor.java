@@ -43,14 +43,25 @@ public final class Executor {
    */
   private static final int ROW_PROGRAM_BYTES_MAX = 512 << 10;
 
-  private record Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
-    /** From the last, since checks end in about their order, and every submission asks. */
+  private static final class Waiting {
+    final Anchor anchor;
+    final List<BlockChecks.Check> checks;
+    final long finalMicros;
+
+    /** So many of the checks are known to have ended. Every block and every submission asks. */
+    private int ended;
+
+    Waiting(Anchor anchor, List<BlockChecks.Check> checks, long finalMicros) {
+      this.anchor = anchor;
+      this.checks = checks;
+      this.finalMicros = finalMicros;
+    }
+
     boolean isChecked() {
-      int left = checks.size();
-      while (left > 0 && checks.get(left - 1).result() != null) {
-        left--;
+      while (ended < checks.size() && checks.get(ended).result() != null) {
+        ended++;
       }
-      return left == 0;
+      return ended == checks.size();
     }
 
     Ready ready() {
@@ -180,14 +191,14 @@ public final class Executor {
 
   /** How long the oldest final cut has been waiting for its checks or its turn. */
   public long waitedMicros() {
-    return waiting.isEmpty() ? 0 : loop.nowMicros() - waiting.element().finalMicros();
+    return waiting.isEmpty() ? 0 : loop.nowMicros() - waiting.element().finalMicros;
   }
 
   /** The same for the oldest that still waits for its checks. */
   public long uncheckedMicros() {
     for (Waiting cut : waiting) {
       if (!cut.isChecked()) {
-        return loop.nowMicros() - cut.finalMicros();
+        return loop.nowMicros() - cut.finalMicros;
       }
     }
     return 0;
@@ -333,10 +344,10 @@ public final class Executor {
   /** Returns whether the final cuts that wait do not lead there. */
   private boolean landAt(Anchor anchor, Leap.Outcome outcome) {
     Hash passed = Hash.ZERO;
-    while (!waiting.isEmpty() && waiting.element().anchor().height() <= anchor.height()) {
+    while (!waiting.isEmpty() && waiting.element().anchor.height() <= anchor.height()) {
       Waiting cut = waiting.remove();
-      checks.abandon(cut.checks());
-      passed = cut.anchor().cut().hash();
+      checks.abandon(cut.checks);
+      passed = cut.anchor.cut().hash();
     }
     startHeight = anchor.height();
     executedHeight = anchor.height();
@@ -382,7 +393,7 @@ public final class Executor {
   }
 
   private void abandonWaiting() {
-    waiting.forEach(cut -> checks.abandon(cut.checks()));
+    waiting.forEach(cut -> checks.abandon(cut.checks));
     waiting.clear();
   }
 

@@ -2,11 +2,14 @@ package tollgate.validator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -17,11 +20,14 @@ import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.SigningKey;
 import tollgate.hostile.Family;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
+import tollgate.prover.Prover;
 import tollgate.state.CheckedCut;
 
 class VerdictsTest {
@@ -137,6 +143,30 @@ class VerdictsTest {
   }
 
   @Test
+  void aCheckMakesNoneOfAnEntrysNames() {
+    String source =
+        IntStream.range(0, 64)
+            .mapToObj(
+                i ->
+                    "new c in { publish c as \"%s%d\" ++ tail | contract c() = { Nil } }"
+                        .formatted("a".repeat(120), i))
+            .collect(Collectors.joining(" |\n", "param tail: String\n", ""));
+    VerifiedProgram program = Prover.prove(source).orThrow().program();
+    verdicts.findProgramsWith(_ -> Optional.of(program));
+    byte[] entry = signed(program.bytes(), new Data.Text("x")).withoutProgram().toBytes();
+    byte[] payload = Payload.of(Collections.nCopies(Payload.ENTRIES_MAX, entry));
+    assertThat(check(payload).entries().bound(0)).isPositive();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    check(payload);
+
+    // The names alone would take 10 KB.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isLessThan(Payload.ENTRIES_MAX * 5_000L);
+  }
+
+  @Test
   void sharesOfABlockKeepTheirOrderWhicheverIsCheckedFirst() {
     List<Deployment> all =
         IntStream.range(0, 200)
@@ -152,11 +182,12 @@ class VerdictsTest {
         .isEqualTo(all.stream().map(Deployment::id).toList());
   }
 
-  private static Deployment signed(byte[] program) {
+  private static Deployment signed(byte[] program, Data... arguments) {
     Intent intent =
         Intent.builder(DOMAIN, Hash.of(program), new Window(0, 1000), 0)
             .signer(KEY.publicKey())
             .purse(Purse.of(KEY.publicKey()))
+            .arguments(List.of(arguments))
             .build();
     return Deployment.unsigned(intent).signedBy(KEY).withProgram(Bytes.wrap(program));
   }
