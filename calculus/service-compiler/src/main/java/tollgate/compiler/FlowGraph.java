@@ -3,6 +3,7 @@ package tollgate.compiler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -28,10 +29,10 @@ final class FlowGraph {
   private int lastTemporary = Step.FIRST_TEMPORARY;
   private boolean isInRequirement;
 
-  FlowGraph(Globals globals, Term routine) {
+  FlowGraph(Globals globals, Term routine, Set<Integer> callersSlots) {
     this.globals = globals;
     counted = new Counted(routine);
-    callers = new Callers(routine);
+    callers = new Callers(routine, callersSlots);
     end = pass();
     start = flow(routine, Step.RESULT, end);
     steps.forEach(Step::findUsesInLastTurn);
@@ -93,7 +94,8 @@ final class FlowGraph {
       }
       case Term.Call it -> {
         Step result = step(new Step.Take(Origin.CALL, to), next);
-        yield operands(it, all -> step(new Step.Call(it.method(), all, to), result));
+        Step.Callee callee = new Step.Callee(it.method(), callers.passedBy(it));
+        yield operands(it, all -> step(new Step.Call(callee, all, to), result));
       }
       case Term.Invoke it -> operands(it, all -> globals.isView(it) ? next : pay(all, next));
       case Term.Send it -> {
@@ -150,7 +152,9 @@ final class FlowGraph {
 
   private Step schedule(Term.Schedule it, List<Integer> arguments, int to, Step next) {
     List<Term> fuel = Stream.<Term>ofNullable(it.fuel()).toList();
-    Step set = move(fuel, Step.PAID, false, pay(arguments, next));
+    Step.Timer timer =
+        new Step.Timer(new Step.Callee(it.method(), callers.passedBy(it)), arguments);
+    Step set = move(fuel, Step.PAID, false, step(timer, pay(arguments, next)));
     return operand(
         it.timeMs(), _ -> fallible(it.at(), set, it.otherwise(), to, next, Cause.SHORTFALL));
   }

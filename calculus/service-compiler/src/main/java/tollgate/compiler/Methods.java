@@ -68,6 +68,7 @@ final class Methods {
     if (globals.errors.rejections() == 0 && timers.stream().anyMatch(it -> it.fuel() != null)) {
       compiled.clear();
       begun.clear();
+      globals.payments.forgetTimers();
       compileEach();
     }
   }
@@ -106,6 +107,9 @@ final class Methods {
             .refuseAborts(
                 globals, where, " To let it abort, write `try " + name + "(...) at ...`.");
       }
+    }
+    if (globals.errors.rejections() == 0) {
+      globals.payments.checkTimers();
     }
   }
 

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,9 @@ import tollgate.kernel.service.Term;
 
 /**
  * Refuses code that skips a payment without saying so. It follows one token of each stack along
- * every path, round loops and through calls. A branch <b>skips</b> the token if only its other way
- * can pay it, and then a {@code refund} or an abort must follow. There are two exceptions:
+ * every path, round loops, through calls, and for a caller's stack into timers. A branch
+ * <b>skips</b> the token if only its other way can pay it, and then a {@code refund} or an abort
+ * must follow. There are two exceptions:
  *
  * <ul>
  *   <li>A call that changes nothing may decline its caller's stack.
@@ -89,10 +92,15 @@ final class Payments {
 
   private record Visit(Step step, Token token) {}
 
+  /** A caller's token, as a timer's method will get it. */
+  private record Handover(Step.Callee callee, Token token) {}
+
   private final Globals globals;
   private final IdentityHashMap<Term, String> names = new IdentityHashMap<>();
-  private final IdentityHashMap<Term, FlowGraph> graphs = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Map<Set<Integer>, FlowGraph>> graphs =
+      new IdentityHashMap<>();
   private final Map<Visit, List<Token>> outcomes = new HashMap<>();
+  private final SequencedSet<Handover> handovers = new LinkedHashSet<>();
   private final Set<Integer> reported = new HashSet<>();
 
   Payments(Globals globals) {
@@ -109,7 +117,7 @@ final class Payments {
 
   /** Reports what a routine skips, whose first so many locals have one origin. */
   void check(Term routine, int parameters, Origin origin) {
-    FlowGraph graph = graphOf(routine);
+    FlowGraph graph = graphOf(routine, Set.of());
     List<Visit> sources = new ArrayList<>();
     for (int slot = 0; slot < parameters; slot++) {
       sources.add(new Visit(graph.start, new Token(origin, slot)));
@@ -124,11 +132,29 @@ final class Payments {
             it.step().use(it.token().place(), false).equals(Step.Use.NONE)
                 && !(it.token().isCallers()
                     && it.step().paysBefore(graph.end, it.token().place(), false)));
-    follow(graph, sources, false).forEach(this::judge);
+    follow(graph, sources, false).forEach(it -> judge(it, false));
   }
 
-  private FlowGraph graphOf(Term routine) {
-    return graphs.computeIfAbsent(routine, it -> new FlowGraph(globals, it));
+  /** For a second pass, in which the methods have other indexes. */
+  void forgetTimers() {
+    handovers.clear();
+  }
+
+  /** Follows callers' stacks into their timers, once every method has been compiled. */
+  void checkTimers() {
+    Set<Handover> seen = new HashSet<>();
+    while (!handovers.isEmpty()) {
+      Handover next = handovers.removeFirst();
+      if (seen.add(next)) {
+        outcomesOf(next.callee(), next.token()).forEach(it -> judge(it, true));
+      }
+    }
+  }
+
+  private FlowGraph graphOf(Term routine, Set<Integer> callers) {
+    return graphs
+        .computeIfAbsent(routine, _ -> new HashMap<>())
+        .computeIfAbsent(callers, _ -> new FlowGraph(globals, routine, callers));
   }
 
   /**
@@ -183,6 +209,11 @@ final class Payments {
       case Step.Zero it when it.number() == token.count() ->
           token.isCallers() ? Stream.of(token.seen(Amount.NONE)) : Stream.empty();
       case Step.Call it -> call(it, token);
+      case Step.Timer it when token.isCallers() && it.arguments().contains(token.place()) -> {
+        Token given = passed(token, it.arguments().indexOf(token.place())).changed();
+        handovers.add(new Handover(it.callee(), given));
+        yield Stream.of(token);
+      }
       case Step.Branch it when skip == null -> Stream.of(branch(step, it, token, wasCounted));
       case Step.Return it when skip != null && skip.returnAt() == 0 ->
           Stream.of(
@@ -245,22 +276,29 @@ final class Payments {
         && (branch.isShortfall() || isByAmount);
   }
 
-  private Stream<Token> call(Step.Call call, Token token) {
-    FlowGraph graph = graphOf(globals.methods.at(call.method()).routine().body());
-    int slot = call.arguments().indexOf(token.place());
-    int rest = slot < 0 ? token.place() : Step.AWAY;
-    Token given =
-        token
-            .in(slot < 0 ? Step.AWAY : slot)
-            .countIn(Step.AWAY)
-            .with(token.hasHiddenSkip() ? token.skip() : null);
+  private static Token passed(Token token, int slot) {
+    return token
+        .in(slot < 0 ? Step.AWAY : slot)
+        .countIn(Step.AWAY)
+        .with(token.hasHiddenSkip() ? token.skip() : null);
+  }
+
+  private List<Token> outcomesOf(Step.Callee callee, Token given) {
+    Term routine = globals.methods.at(callee.method()).routine().body();
+    FlowGraph graph = graphOf(routine, callee.callers());
     Visit entry = new Visit(graph.start, given);
     List<Token> left = outcomes.get(entry);
     if (left == null) {
       left = follow(graph, List.of(entry), given.amount() != Amount.UNSEEN);
       outcomes.put(entry, left);
     }
-    return left.stream()
+    return left;
+  }
+
+  private Stream<Token> call(Step.Call call, Token token) {
+    int slot = call.arguments().indexOf(token.place());
+    int rest = slot < 0 ? token.place() : Step.AWAY;
+    return outcomesOf(call.callee(), passed(token, slot)).stream()
         .map(
             it ->
                 it.in(it.place() == Step.RESULT ? call.to() : rest)
@@ -273,7 +311,7 @@ final class Payments {
     return token.skip() != null && (token.isCallers() || token.skip().returnAt() != 0);
   }
 
-  private void judge(Token token) {
+  private void judge(Token token, boolean isInTimer) {
     if (!isFault(token) || !token.hasChanged() || token.place() == Step.RESULT) {
       return;
     }
@@ -281,7 +319,7 @@ final class Payments {
     int at = skip.returnAt() == 0 ? skip.branch().at() : skip.returnAt();
     if (reported.add(at)) {
       Rejected why = token.origin().dropped(skip.name(), Terms.positionOf(at));
-      if (skip.isHidden()) {
+      if (skip.isHidden() || isInTimer) {
         globals.errors.reportFault(why);
       } else {
         globals.errors.report(why);

@@ -42,6 +42,8 @@ public final class Shortfalls {
   private static final Set<Primitive> LOOKS =
       Set.of(Primitive.COUNT, Primitive.HOME, Primitive.ASSET);
 
+  private static final int TURNS_MAX = 16;
+
   private final Amounts amounts = new Amounts();
   private final SortedSet<Integer> found;
   private Known known = new Known(new HashMap<>(), new HashSet<>());
@@ -270,11 +272,31 @@ public final class Shortfalls {
 
   private int loop(Term.Each it) {
     follow(it.list());
+    int turns = turnsOf(it);
+    if (turns > 0) {
+      for (int i = 0; i < turns; i++) {
+        bind(it.binder(), amounts.unknown());
+        follow(it.body());
+      }
+      return amounts.unknown();
+    }
     Subterms.of(it).forEach(this::forgetChangedBy);
     Known always = known.copy();
     follow(it.body());
     known = always;
     return amounts.unknown();
+  }
+
+  /** Those of an innermost loop over a short list that is written out. Any other has 0. */
+  private static int turnsOf(Term.Each loop) {
+    int turns =
+        switch (loop.list()) {
+          case Term.Apply it when it.op() == Primitive.LIST -> it.operands().size();
+          case Term.Literal(Data.ListOf it) -> (int) it.size();
+          default -> 0;
+        };
+    boolean isInnermost = Subterms.of(loop.body()).stream().noneMatch(Term.Each.class::isInstance);
+    return isInnermost && turns <= TURNS_MAX ? turns : 0;
   }
 
   /** By the term itself, and not by its parts. */

@@ -52,7 +52,13 @@ final class Step {
   /** Is reached only if a number is 0 or less. */
   record Zero(int number) implements Action {}
 
-  record Call(int method, List<Integer> arguments, int to) implements Action {}
+  /** A method, and which of its parameters are given the caller's address. */
+  record Callee(int method, Set<Integer> callers) {}
+
+  record Call(Callee callee, List<Integer> arguments, int to) implements Action {}
+
+  /** Sets a timer. The steps after it take the arguments away. */
+  record Timer(Callee callee, List<Integer> arguments) implements Action {}
 
   /**
    * Starts one of two ways.

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
 class MovesTest {
@@ -209,9 +208,6 @@ class MovesTest {
     assertThat(((Compilation.Compiled) Sources.compile(source)).faults()).isEmpty();
   }
 
-  @ExpectedToFail(
-      value = "journal/bugs/price-skipped-in-a-timer.md",
-      withExceptions = AssertionError.class)
   @Test
   void norIsAPriceSkippedInATimerThatWasHandedTheStack() {
     assertSale(
@@ -220,15 +216,44 @@ class MovesTest {
         "private method later(pay: Stack) { if (count(pay) > 99) { PRICE } }");
   }
 
-  @ExpectedToFail(
-      value = "journal/bugs/price-skipped-in-a-timer.md",
-      withExceptions = AssertionError.class)
   @Test
   void norOneWhoseChangeGoesToTheCallerUnderAnotherName() {
     assertSale(
         false,
         "sell(pay, caller())",
         "private method sell(pay: Stack, buyer: Address) { if (count(pay) > 99) { PRICE }; deposit(pay, buyer) }");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | LATER(pay, caller()) NOW | if (count(pay) > 99) { PRICE }; deposit(pay, to)
+          true | LATER(pay, owner) NOW | if (count(pay) > 99) { PRICE }; deposit(pay, to)
+          true | LATER(pay, caller()) NOW | PRICE; deposit(pay, to)
+          true | LATER(pay, caller()) NOW | if (count(pay) > 99) { PRICE } else { refund(pay) }
+          true | LATER(pay, caller()) NOW | if (sold > 9) { PRICE }; deposit(pay, to)
+          false | LATER(pay, owner) NOW | charge(count(pay), pay)
+          false | let who = caller(); later(pay, who) | if (count(pay) > 99) { PRICE }; deposit(pay, to)
+          true | later(pay, owner) | if (count(pay) > 99) { PRICE }; deposit(pay, to)
+          """)
+  void aCallersStackAndAddressAreFollowedIntoOtherMethods(
+      boolean isSound, String code, String body) {
+    assertSale(
+        isSound,
+        code.replace("LATER", "try later").replace("NOW", "at time else abort \"no\""),
+        "private method later(pay: Stack, to: Address) { %s }".formatted(body));
+  }
+
+  @Test
+  void andFromOneTimerIntoTheNext() {
+    assertSale(
+        false,
+        "try first(pay, time) at time else abort \"no\"",
+        """
+        private method last(pay: Stack) { if (count(pay) > 99) { PRICE } }
+        private method first(pay: Stack, t: Int) { try last(pay) at t else abort "no" }""");
   }
 
   private static void assertSale(boolean isSound, String code) {
