@@ -51,6 +51,7 @@ class OffersTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "try { PAY | @branch!(1) } else { Nil } | try { @branch!(2) | deposit(draw(other, 1), shop) } else { Nil }",
         "PAY | @(\"orders/\" ++ branch)!(1)",
         "PAY | @branch!(1)",
         "PAY | @(\"orders\", branch)!(1)",
@@ -74,7 +75,9 @@ class OffersTest {
   @ValueSource(
       strings = {
         "try { PAY | @(\"orders/\" ++ branch)!(1) } else { Nil }",
-        "try { PAY | @branch!(1) } else { Nil } | try { @branch!(2) | deposit(draw(other, 1), shop) } else { Nil }",
+        "try { PAY | @branch!(1) | @branch!(2) | deposit(draw(other, 1), shop) } else { Nil }",
+        "for (till: Name<10> <<- @0) { try { till!(1, draw(payer, 9)) } else { Nil } | try { till!(2, draw(other, 1)) } else { Nil } }",
+        "if (branch == \"a\") { try { PAY | @branch!(1) } else { Nil } } else { try { @branch!(2) | deposit(draw(other, 1), shop) } else { Nil } }",
         "new own in { PAY | @(*own, branch)!(1) }",
         "new buy in { publish buy | contract buy(@pay: Stack) = { try { deposit(pay, shop) | @branch!(1) } else { Nil } } }",
         "new buy, ask in { publish buy | publish ask | contract buy(@pay: Stack) = { deposit(pay, shop) } | contract ask() = { try { @branch!(1) } else { Nil } } }",

@@ -3,6 +3,7 @@ package tollgate.prover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.check.VerifiedProgram;
@@ -13,7 +14,6 @@ class SoundSourcesTest {
   private static final String SERVICE = "purse owner\nservice \"s\" ends by 9000 to owner { %s }";
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void twoSplitsThatATestCovers() {
     String members =
         """
@@ -22,6 +22,8 @@ class SoundSourcesTest {
           each _ in [1, 2] { deposit(pay.split(50) else (), owner) }
         }""";
     assertThat(Prover.prove(SERVICE.formatted(members))).isInstanceOf(Proof.class);
+    assertThat(Prover.prove(SERVICE.formatted(members.replace("2]", "2, 3]"))))
+        .isInstanceOf(Unproved.class);
   }
 
   @Test
@@ -34,6 +36,25 @@ class SoundSourcesTest {
         method owe() { pay() at 5000 else pay() }
         method extend() { endAt(max(endsAt(), 8000)) }""";
     assertThat(Prover.prove(SERVICE.formatted(members))).isInstanceOf(Proof.class);
+  }
+
+  @Test
+  void aStackInAMapPassesAsBytesUnlessACallerCanReplaceIt() {
+    assertThat(objectionToAMap("\"n\"")).isEmpty();
+    assertThat(objectionToAMap("key")).isPresent();
+  }
+
+  private static Optional<Unproved> objectionToAMap(String key) {
+    String source =
+        """
+        new put, take, state in { publish put | publish take | state!({"pot": draw(payer, 500), "n": 0}) |
+          contract put(@key: String, @x: Nat) = { for (@all <- state) { state!(all.set(%s, x)) } } |
+          contract take() = { if (caller() == deployer()) {
+            for (@all <- state) { deposit(all.get("pot"), caller()) | state!(all) } } } }"""
+            .formatted(key);
+    VerifiedProgram built =
+        Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
+    return Inspection.objectionToBuilt(built, Map.of());
   }
 
   @Test

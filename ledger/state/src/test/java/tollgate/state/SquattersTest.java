@@ -65,11 +65,8 @@ class SquattersTest {
     assertThat(fateOf(exchange.sendTo(1, source, new Data.Text("a")))).isEqualTo("EXECUTED");
   }
 
-  /** Each payment shares its {@code try} with the other's order. Refusing that would do. */
+  /** Each payment shares its {@code try} with the other's order. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/computed-name-pays-without-order.md",
-      withExceptions = AssertionError.class)
   void noShopIsPaidWhoseOrderBounced() {
     String source =
         """

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
@@ -15,7 +17,6 @@ import tollgate.state.CheckedCut.Entry;
 
 /** A prize that passes the checks of {@code deploy} reaches its winner. */
 class TrustedValuesTest {
-  private static final String BUG = "journal/bugs/prover-trusts-arguments-and-counters.md";
   private static final String PICKS =
       "if (lots.length() > 0) { emit(lots.nth(n % lots.length())) }";
   private static final String DIVIDES = "if (n < 10) { emit(100 / n) }";
@@ -26,24 +27,50 @@ class TrustedValuesTest {
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void withANegativeIndex() {
     assertThat(outcome(PICKS, -3)).isIn("paid", "refused");
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void withADivisorOfNothingBehindATest() {
     assertThat(outcome(DIVIDES, 0)).isIn("paid", "refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          match n { 0 => { emit(100 / n) } _ => Nil }; 0; refused
+          match n { 0 => Nil _ => { emit(100 / n) } }; 0; paid
+          if (n > 0) { emit(100 / n) }; 0; paid
+          if (n >= 10) { Nil } else { if (lots.length() > 1) { emit(lots.nth(n)) } }; 2; refused
+          emit(100 / turn); 0; refused
+          emit(100 / turn); 1; paid
+          emit(100 / (turn + 1)); 0; paid
+          emit(100 / (turn + 1)); -1; refused
+          if (turn > 0) { emit(100 / turn) }; 0; paid
+          """)
+  void anArgumentIsJudgedAsALiteralWouldBe(String onClaim, long n, String expected) {
+    assertThat(outcome(onClaim, n)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/prover-trusts-arguments-and-counters.md",
+      withExceptions = AssertionError.class)
+  void behindATestThatTheStateDecides() {
+    assertThat(outcome("if (count(pot) > n) { emit(100 / n) }", 0)).isIn("paid", "refused");
   }
 
   private static String outcome(String onClaim, long n) {
     String source =
         """
         param n: Int, lots: List, winner: Address
-        new claim, state in {
-          publish claim | state!(draw(payer, 500)) |
-          contract claim() = { for (@pot <- state) { %s | deposit(pot, winner) } }
+        new claim, pass, state in {
+          publish claim | state!(draw(payer, 500), n) |
+          contract claim() = { for (@pot, @turn <- state) { %s | deposit(pot, winner) } } |
+          publish pass | contract pass() = { for (@pot, @turn <- state) { state!(pot, turn + 1) } }
         }"""
             .formatted(onClaim);
     if (!(Prover.prove(source) instanceof Proof proof)) {

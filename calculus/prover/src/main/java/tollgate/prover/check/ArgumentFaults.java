@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,17 +87,21 @@ final class ArgumentFaults {
       if (!running.contains(proc) || flow.isTried(proc) || !mentions(Terms.parts(proc), given)) {
         continue;
       }
-      if (proc instanceof Proc.Send send && startsPastItsEnd(send) && !isChosenBy(proc, given)) {
+      if (proc instanceof Proc.Send send && startsPastItsEnd(send) && !mayBeKeptFrom(proc, given)) {
         throw fault(send.at(), "a counter that must go down to a value starts below it");
       }
       // A fault in the first activation takes the whole deployment back.
       if (handlesTokens && !flow.nesting().takers(proc).isEmpty()) {
         for (Hazards.Certainty fault : hazards.certainIn(proc)) {
-          if (!isChosenBy(proc, given)) {
+          if (!mayBeKeptFrom(proc, given)) {
             throw fault(fault.at(), fault.how());
           }
         }
       }
+    }
+    if (handlesTokens) {
+      CallerFaults.checkSigns(
+          flow, routes, entries, it -> running.contains(it) && !mayBeKeptFrom(it, given));
     }
   }
 
@@ -233,7 +238,39 @@ final class ArgumentFaults {
   }
 
   /** Whether a test on the way may look at an argument, and so keep the process from running. */
-  boolean isChosenBy(Proc proc, Set<Value> given) {
+  private boolean isChosenBy(Proc proc, Set<Value> given) {
+    return isChosenBy(proc, given, _ -> false);
+  }
+
+  /** The same, apart from the tests that these very arguments pass. */
+  private boolean mayBeKeptFrom(Proc proc, Set<Value> given) {
+    return isChosenBy(proc, given, this::isTaken);
+  }
+
+  private boolean isTaken(Nesting.Step step) {
+    if (step.quote() != null) {
+      return false;
+    }
+    if (step.around() instanceof Proc.If choice) {
+      return flow.literals(List.of(choice.condition()))
+          .equals(List.of(new Data.Bool(step.branch() == 0)));
+    }
+    if (!(step.around() instanceof Proc.Match match)) {
+      return false;
+    }
+    List<Data> target = flow.literals(List.of(match.target()));
+    return target.size() == 1
+        && IntStream.rangeClosed(0, step.branch())
+            .allMatch(
+                i -> {
+                  var pattern = match.cases().get(i).pattern();
+                  return Terms.matched(pattern) instanceof Expr.Const(Data literal)
+                      ? target.contains(literal) == (i == step.branch())
+                      : i == step.branch() && Terms.matchesAll(pattern);
+                });
+  }
+
+  private boolean isChosenBy(Proc proc, Set<Value> given, Predicate<Nesting.Step> isPassed) {
     List<Expr> tests = new ArrayList<>();
     Terms.parts(proc).stream()
         .filter(
@@ -243,9 +280,11 @@ final class ArgumentFaults {
     for (Deque<Proc> due = new ArrayDeque<>(List.of(proc)); !due.isEmpty(); ) {
       for (Nesting.Step step : flow.nesting().around(due.remove())) {
         Proc around = step.around();
-        if (around instanceof Proc.If
-            || (around instanceof Proc.Match it
-                && !Terms.matchesAll(it.cases().getFirst().pattern()))) {
+        boolean isTest =
+            around instanceof Proc.If
+                || (around instanceof Proc.Match it
+                    && !Terms.matchesAll(it.cases().getFirst().pattern()));
+        if (isTest && !isPassed.test(step)) {
           tests.addAll(Terms.parts(around));
         }
         Proc.Receive taker = step.taker();

@@ -1,8 +1,11 @@
 package tollgate.prover.check;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +18,7 @@ import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Custody;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Numbers;
 import tollgate.prover.flow.Origins;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
@@ -40,6 +44,9 @@ final class CallerFaults {
 
   private static final String JOIN_ADVICE =
       "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join, `for (@all <- seen & @p <- pot)`, or by calling the payer from the body that writes. ";
+
+  private static final String SIGN_ADVICE =
+      "It is worked out from an argument that is too low. Correct the argument, or test the value with `if`.";
 
   private final Flow flow;
   private final Choices choices;
@@ -129,6 +136,29 @@ final class CallerFaults {
             faults.checkWeights(proc);
           }
         }
+      }
+    }
+  }
+
+  /** Objects where the proof took an argument's sign on trust, and the argument belies it. */
+  static void checkSigns(Flow flow, Routes routes, Entries entries, Predicate<Proc> mayRun) {
+    Origins origins = new Origins(flow, routes);
+    Hazards others = new Hazards(flow, routes, Route::builtShape, entries, entries::isOthers);
+    Doubts trusting =
+        new Doubts(flow, routes, others, origins, Numbers.trusting(flow, origins, false));
+    Doubts knowing =
+        new Doubts(flow, routes, others, origins, Numbers.trusting(flow, origins, true));
+    for (Proc proc : exposed(flow).toList()) {
+      List<Hazards.Hazard> belied =
+          new ArrayList<>(knowing.of(proc).filter(it -> !Doubts.isOverflow(it)).toList());
+      if (!belied.isEmpty()) {
+        belied.removeAll(trusting.of(proc).toList());
+      }
+      if (!belied.isEmpty() && mayRun.test(proc)) {
+        CallerFaults faults =
+            new CallerFaults(flow, routes, Route::builtShape, entries, Publishers.JUDGED);
+        faults.stakes.stakeAt(proc).ifPresent(what -> object(belied.stream(), what, SIGN_ADVICE));
+        faults.checkForLocks(proc, belied::stream, SIGN_ADVICE);
       }
     }
   }

@@ -48,12 +48,16 @@ final class Doubts {
   private final Numbers numbers;
 
   Doubts(Flow flow, Routes routes, Hazards hazards, Origins origins) {
+    this(flow, routes, hazards, origins, new Numbers(flow, origins));
+  }
+
+  Doubts(Flow flow, Routes routes, Hazards hazards, Origins origins, Numbers numbers) {
     this.routes = routes;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.hazards = hazards;
     this.origins = origins;
-    this.numbers = new Numbers(flow, origins);
+    this.numbers = numbers;
   }
 
   /** The doubts about what a process does itself. */

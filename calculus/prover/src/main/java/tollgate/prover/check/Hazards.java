@@ -50,6 +50,7 @@ final class Hazards {
   private final List<Need> needs = new ArrayList<>();
   private final Entries entries;
   private final Predicate<Value> isSuspect;
+  private final OwnItems ownItems;
 
   /** Those that a caller's own values bring. */
   Hazards(Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries) {
@@ -67,6 +68,7 @@ final class Hazards {
     this.flow = flow;
     this.routes = routes;
     this.shapes = shapes;
+    this.ownItems = new OwnItems(flow, routes);
   }
 
   /** What is wrong in what a process does itself, whatever values it gets. */
@@ -98,7 +100,7 @@ final class Hazards {
               receive.at(),
               bind.channel(),
               "may not be a name to listen on",
-              it -> !entries.isCallers(it));
+              it -> !entries.isCallers(it) || ownItems.isOne(bind.channel(), proc));
           needs.add(new Need(receive.at(), bind.channel(), List.of(Kind.values())));
         }
         if (receive.deadline() != null) {
@@ -130,7 +132,11 @@ final class Hazards {
   }
 
   private void send(Proc.Send send) {
-    check(send.at(), send.channel(), "may be a name of another type", this::isGuarded);
+    check(
+        send.at(),
+        send.channel(),
+        "may be a name of another type",
+        it -> isGuarded(it) || ownItems.isOne(send.channel(), send));
     List<Sort> sorts = shapes.apply(routes.of(send)).fields();
     for (int i = 0; i < send.arguments().size(); i++) {
       expect(send.at(), send.arguments().get(i), Kind.of(sorts.get(i)));

@@ -10,6 +10,7 @@ import java.util.Set;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Custody;
@@ -26,15 +27,17 @@ import tollgate.prover.flow.Value;
  */
 final class Offers {
   private static final String ADVICE =
-      "Put it and the payment under one `try`: `for (till: Name<200> <- ret) { try { till!(order) | deposit(pay, shop) } else { ... } }`. Or import the name. To accept the risk, add --allow-faults.";
+      "Put it and the payment under one `try`: `for (till: Name<200> <- ret) { try { till!(order) | deposit(pay, shop) } else { ... } }`. Several orders need one `try` round them all, or each its payment inside its message. Or import the name. To accept the risk, add --allow-faults.";
 
   private final Subject subject;
   private final Flow flow;
   private final Entries entries;
+  private final OwnItems ownItems;
 
   private Offers(Subject subject) {
     this.subject = subject;
     this.flow = subject.flow;
+    this.ownItems = new OwnItems(flow, subject.routes);
     this.entries = new Entries(flow, subject.routes, subject.shapes, subject.imports);
   }
 
@@ -48,7 +51,8 @@ final class Offers {
 
   private boolean isUnpriced(Proc proc) {
     return proc instanceof Proc.Send send
-        ? isStrangers(send.channel()) || isComputed(send.channel()) || isUnregistered(send)
+        ? (isStrangers(send.channel()) || isComputed(send.channel()) || isUnregistered(send))
+            && !ownItems.isOne(send.channel(), send)
         : proc instanceof Proc.Eval eval && isStrangers(eval.code());
   }
 
@@ -79,18 +83,39 @@ final class Offers {
     }
   }
 
-  /** A {@code try} takes back only what is in it. Each of several may pair an order and a price. */
+  /**
+   * A {@code try} takes back only what is in it. Where two each hold an order and a payment,
+   * nothing tells which payment is for which order, unless it travels in its order.
+   */
   private boolean outlives(
       Proc payment, Proc use, List<Proc> uses, List<Proc> payments, Triggers triggers) {
     Proc.Try guard = guardOf(use);
+    boolean areOfOneCall = areOfOneCall(payment, use, triggers);
     boolean areBothPaired =
         payments.stream().anyMatch(it -> contains(guard.attempt(), it))
             && flow.isTried(payment)
             && uses.stream()
-                .anyMatch(it -> flow.isTried(it) && contains(guardOf(it).attempt(), payment));
+                .anyMatch(it -> flow.isTried(it) && contains(guardOf(it).attempt(), payment))
+            && (!areOfOneCall || uses.contains(payment) || areAlternatives(payment, use));
     return !contains(guard, payment)
         && !areBothPaired
-        && (!flow.draft().draws().isEmpty() || areOfOneCall(payment, use, triggers));
+        && (!flow.draft().draws().isEmpty() || areOfOneCall);
+  }
+
+  /** Whether they stand in different branches of one choice. */
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private boolean areAlternatives(Proc one, Proc other) {
+    List<Nesting.Step> others = flow.nesting().around(other);
+    return flow.nesting().around(one).stream()
+        .filter(
+            it ->
+                it.around() instanceof Proc.If
+                    || it.around() instanceof Proc.Match
+                    || it.around() instanceof Proc.Split)
+        .anyMatch(
+            it ->
+                others.stream()
+                    .anyMatch(way -> way.around() == it.around() && way.branch() != it.branch()));
   }
 
   /** A call with no tokens, whose answer names the recipient, cannot be under the same try. */

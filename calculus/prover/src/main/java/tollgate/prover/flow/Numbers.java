@@ -28,6 +28,7 @@ public final class Numbers {
   private final Nesting nesting;
   private final Origins origins;
   private final boolean trustsArguments;
+  private final boolean readsArguments;
 
   /** For 0 and for 1, the terms that one question has assumed to be at least that. */
   private final List<Set<Expr>> assumed = List.of(identitySet(), identitySet());
@@ -36,10 +37,18 @@ public final class Numbers {
   private int steps;
 
   public Numbers(Flow flow, Origins origins) {
-    this(flow, origins, !flow.hasRanges);
+    this(flow, origins, !flow.hasRanges, false);
   }
 
-  private Numbers(Flow flow, Origins origins, boolean trustsArguments) {
+  /**
+   * It trusts what the arguments give, but if it reads them, not where their values say otherwise.
+   */
+  public static Numbers trusting(Flow flow, Origins origins, boolean readsArguments) {
+    return new Numbers(flow, origins, true, readsArguments);
+  }
+
+  private Numbers(Flow flow, Origins origins, boolean trustsArguments, boolean readsArguments) {
+    this.readsArguments = readsArguments;
     this.trustsArguments = trustsArguments;
     this.flow = flow;
     this.nesting = flow.nesting();
@@ -52,7 +61,7 @@ public final class Numbers {
 
   /** The same, where an argument too needs its sort or a test to show that. */
   public boolean isNaturalForAllArguments(Site site) {
-    return new Numbers(flow, origins, false).isNatural(site);
+    return new Numbers(flow, origins, false, false).isNatural(site);
   }
 
   public boolean isNotZero(Site site) {
@@ -215,7 +224,12 @@ public final class Numbers {
     if (site.expr() instanceof Expr.Const(Data literal)) {
       return !(literal instanceof Data.Int(long value)) || value >= floor;
     }
-    if ((trustsArguments && origins.isGiven(site)) || assumed.get(floor).contains(site.expr())) {
+    if (trustsArguments && origins.isGiven(site)) {
+      return !readsArguments
+          || flow.literals(List.of(site.expr())).stream()
+              .noneMatch(it -> it instanceof Data.Int(long value) && value < floor);
+    }
+    if (assumed.get(floor).contains(site.expr())) {
       return true;
     }
     if (!(site.expr() instanceof Expr.Apply apply)) {
