@@ -13,6 +13,6 @@ A service counts as checked if its text passes today's checks and compiles to it
 
 **False doubts.** Offline, `sign` could not compile the text of any service that imports another, and printed the compiler's `unknown-import` as a doubt. As a refusal that would have stopped sound deployments. The text is now compiled against the methods that the bytes declare for each import, as a first version and as an upgrade. A doubt remains only where the text uses names of columns that the import's source alone has (`AuditTest.aSoundServiceThatImportsAnotherRaisesNoDoubtOffline`).
 
-**The libraries.** Java took unknown imports to be harmless, and TypeScript took any file of 0.6.0 or later, so both signed what the command refused. Java now refuses a doubt until it is given the import's code. `build` marks a file with the edition of its checks, and TypeScript demands the present one. Neither reviews the running contract that a call goes to: neither shows its source as checked, and TypeScript has no prover.
+**The libraries.** Java took unknown imports to be harmless, and TypeScript took any file of 0.6.0 or later, so both signed what the command refused. Java now refuses a doubt until it is given the import's code. `build` marks a file with the edition of its checks, and TypeScript demands the present one. Neither reviewed the running contract that a call goes to, [until 0.9.0](one-review.md#the-libraries).
 
 **Cost.** Taking money out of an old, flawed contract needs `--allow-faults`, and so does any call of a service that has no source. `upgrade` is not held back by the flaws of the code that it replaces.

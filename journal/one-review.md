@@ -11,3 +11,24 @@ What could not be compared is `unchecked`. `DeceptionTest` changes each byte of 
 | [Which asset a stack is of](bugs/call-draws-any-asset.md) | A prompt; letting a service's own asset pass | Only the token is a default. Scripts cannot answer a prompt, and a bank's dollars are as dear when the bank takes them |
 | [What a plain signature gives](bugs/plain-sign-draws-on-a-sponsor.md) | Guarding only keys that are not the caller; guarding every key | The file's writer chooses the caller, so that is no guard. Guarding every key would refuse one's own transfers. So the guard is for deployments that were read from bytes |
 | [A purse that is left out](bugs/forgotten-purse-draws-on-the-caller.md) | Demanding every purse | That would break every `purse wallet`. It is refused only where another signer has no purse, or two parties would be one |
+
+## The libraries
+
+**Problem.** [Both libraries paid what the command refused](bugs/libraries-pay-a-flawed-contract.md). A review takes look-ups and a proof, and a payment is signed offline in microseconds.
+
+**Where.** In `submit`, since only there is a network always at hand, whoever built the deployment and whenever. A check at the look-up alone would miss a later upgrade, a saved pin and a deployment from bytes.
+Java also refuses to sign where it knows already: after `ServiceMethod.find`, and for an import that was given to `against`.
+
+**How often.** A verdict on a pin stands until the code behind it can change: for good if nothing that it reaches can be upgraded, else until the shortest notice could have run out, and for a second if there is none. A program's source is proved once, however many contracts run it.
+So a call to a known contract costs one look in a map. `tollgate load` calls only what it deploys, a new service for each lot, and waives the review.
+
+**Its fate.** One that is withheld is `unknown`, with the flaw as its reason, or has its receipt if a copy has run. `invalid` would be false, since another can send those bytes, and it invites a second payment. A new kind of fate would break every `switch`.
+
+| For TypeScript | Why not, or why |
+|---|---|
+| Port the checks | 30,000 lines twice, which would drift |
+| Have validators review, and a third agree | No step for users. But a stranger's source would run in every validator's prover, which cannot be stopped and has no bound on its heap, and 0.8.0 has no such route |
+| Record only pins | `bindings` and `build` work offline, and one file serves every lot of an auction |
+| **Record code and pins, as `reviewed`** | Chosen. `build` and `bindings` record each program that passes, with the arguments, labels and imported code for which it does. `name --json` records a running name and all that it reaches, with their upgrades, and its posted code too |
+
+**Cost.** A TypeScript program that calls a contract of which it has neither bindings nor a built file needs `relyOn`. So does every caller of an upgraded service, since an upgrade's bytes depend on the code before it. With a notice, that can be done ahead.

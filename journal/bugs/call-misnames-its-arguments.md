@@ -12,4 +12,4 @@
 **Fix.** Under rules 8 the merge refuses, as `type-conflict`, a standard call whose names are not the method's. Other programs may still name them as they like, so that stored ones run, and no `method` is shown for those.
 To check the names offline would need the service's program and each upgrade, with proofs. So in a refusal, or a receipt of earlier rules, only an argument's place is sure.
 The command, the explorer and TypeScript's `client.particulars` therefore give no names there. `verify` lists those of a file that 0.8.0 saved as not covered.
-Names remain the signer's word where no rules can be seen: in `/v1/intents`, in `verifyParticulars`, and for a receipt that is handed to TypeScript without its proof.
+Three places could see no rules, and still gave the signer's names. Now `/v1/intents` calls them `claimedName`, and TypeScript gives them only for a receipt with its proof, which `verifyParticulars` takes in place of the id.

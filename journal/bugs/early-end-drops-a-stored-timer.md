@@ -31,3 +31,5 @@ A timer now keeps its place in the code, its caller and the locals that its `els
 A chain whose `else` uses a local of 300 bytes pays one more period after it is cancelled, even if its timer is new. With 30 bytes it does not.
 
 **To try.** For new timers, charge a deposit for all the locals and keep them. For stored ones no rule is known, but a receipt could say that a timer was dropped.
+
+**Done in 0.9.0.** A service with such a timer fails the review as `dropped-else` ([`OldFlawsTest`](../../calculus/prover/src/test/java/tollgate/prover/OldFlawsTest.java)), so the command and [both libraries](libraries-pay-a-flawed-contract.md) send it no more money. That does not cover one whose upgrade has removed the `else`: only its timers from before are exposed.

@@ -1,14 +1,16 @@
-# The explorer lists an enumeration as `String<24>`, and verifies nothing
+# The explorer verifies nothing
 
-- Ids: none
+- Ids: K18
 - Status: open
 - Found by: a model reviewer
-- Test: [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts)
+- Test: [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts): "a balance that its validator has changed is not shown" is expected to fail
 - Exposed: whoever believes a page. No result of the ledger
-- Meanwhile: read the source beside it, and check with `tollgate name`, `receipt` or `balance`
+- Meanwhile: check with `tollgate name`, `receipt` or `balance`
 
-**Seen.** A cell of an enumeration has the type `String<24>`, and a table's columns have no names. A faulty validator's wrong balance is shown as it comes.
+**Seen.** A faulty validator's wrong balance is shown as it comes. A cell of an enumeration also had the type `String<24>`, and a table's columns had no names.
 
-**Cause.** The ledger's types have no such names, and a node never compiles a source. The validator that answers also serves the script, so no check in that script would be worth anything.
+**Cause.** The validator that answers also serves the script, so no check in that script would be worth anything. The ledger's types have no such names, and a node never compiles a source.
 
-**Fix.** None yet. It takes a page that is served from elsewhere, built on the TypeScript client, with a reader for the source's declarations.
+**Fixed.** A service's page reads the declarations in its source. It shows each member's type as written, with the ledger's below it if that differs, and lists the enumerations and named types.
+
+**Still open.** To verify takes a page that is served from elsewhere, built on the TypeScript client. Every page says that it is one validator's word.

@@ -12,3 +12,5 @@
 **Fix.** None can protect whoever hands money to such a contract. If stacks remembered their first homes, it could deposit the 5,000 with the customer and pay back 5,000 of the customer's own. Those are two true payments, with the same effect, and it can make both in one receipt. No rule can tell that from [an honest swap](true-payment-is-netted-away.md). Since rules 7 the loss [always has its item](held-money-leaves-no-item.md).
 
 **Cost.** An exchange should give no contract money from a purse by which it credits deposits.
+
+**Weighed in 0.9.0.** The review could refuse a contract that gives its caller's money another home, but every shop does. And to credit only payments that their payer signed would drop every true payout of a service, such as an escrow's.

@@ -39,3 +39,8 @@ We made such a purse with release 0.7.0, paid in 500,000, and upgraded the netwo
 | `purse new --only-program --made-earlier` | The same address as the lost file |
 | `account owners --from bot.key --owner new.key` | The old key's deployment is not authorized, and the new key spends the purse |
 | `deploy` with `--import` of a `limit` that allows all, and a `till` that pays the owner | The purse is empty. From the source this needs nothing more. The file that 0.7.0 built needs `--allow-faults`, since it was proved against other services |
+
+## New money
+
+The command refuses to pay such a purse that is named by its file, if a validator still has its program ([`AuditTest.nothingIsPaidIntoAnOldPurseThatTakesAnyPins`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java)).
+An address is a hash, and shows nothing of its purse, so no tool can guard a payment to a `tg1…`. The libraries turn a `Purse` into its address offline, with only the program's hash, and do not guard it either.

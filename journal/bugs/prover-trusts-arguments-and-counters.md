@@ -1,21 +1,27 @@
 # The checks pass some plain contracts whose payout always faults
 
-- Ids: none
+- Ids: K85
 - Status: open
 - Found by: a model, reading the records and the code of 0.8.0
-- Test: [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail
-- Meanwhile: declare such parameters `Nat`, and try each way out with the real arguments
+- Test: [`TrustedValuesTest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java). Its `behindATestThatTheStateDecides` is expected to fail
+- Meanwhile: try each way out with the real arguments
 
-**Seen.** Both contracts pass the prover and the check of arguments. The claim then faults, and the winner gets none of the 500.
+**Seen.** These passed the prover and the check of arguments. The claim then faulted, and the winner got none of the 500.
 
 | In the payout | Argument | Fault |
 |---|---|---|
 | `if (lots.length() > 0) { … lots.nth(n % lots.length()) }` | -3 | `out-of-range` |
 | `if (n < 10) { … 100 / n }` | 0 | `division-by-zero` |
+| `100 / turn`, where the state's `turn` begins at `n` | 0 | `division-by-zero` |
 
-**Cause.** The prover [trusts an argument's sign](wider-trust-in-the-prover.md), and [the check of arguments](arguments-always-fault.md) leaves out code that a test may keep from running. Both run in the clients, so validators also accept what they refuse.
+**Cause.** The prover [trusts an argument's sign](wider-trust-in-the-prover.md), and nothing checked that later. [The check of arguments](arguments-always-fault.md) left out all code behind a test that looks at an argument.
 
-**Not shown.** [A counter is taken never to reach 2^63](caller-can-fault-missed.md). One that starts just below it is refused, and no test can make the calls that another would need. An index that is kept in the state was refused in each of five forms.
+**Fixed.** An `if` or a `match` that the arguments decide is followed. And each doubt that the proof put aside by trusting a sign is raised again with the real values, as it would have been for a literal.
+
+**Still open.** A test that compares an argument with the state or a caller's value still excuses the code behind it, since `if (i < n) { … x / n }` is the usual guard against `n = 0`. The ranges that `build` finds for TypeScript are tried at their ends and at 0, so a fault behind `if (n == 5)` is missed there.
+Both checks run in the clients, so validators accept what they refuse. The libraries now [pay no contract that fails them](libraries-pay-a-flawed-contract.md).
+
+**Not shown.** [A counter is taken never to reach 2^63](caller-can-fault-missed.md). One that starts just below it is refused, and no test can make the calls that another would need.
 [A fault can also drop a piece of a pool](pieces-go-home-unseen.md), which was not tried.
 
-**To try.** More checking cannot find every fault. Let an activation that faults put back the messages that it took, and require an end of every plain contract that holds money.
+**To try.** More checking cannot find every fault. Require an end of every plain contract that holds money.

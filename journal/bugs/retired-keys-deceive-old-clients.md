@@ -10,3 +10,6 @@
 **Cause.** A client trusts the committee of its file. See [network/README.md](../../network/README.md), [docs/promises.md](../../docs/promises.md).
 
 **Why there is no fix.** A quorum of the file's committee can sign, byte for byte, a history in which it never handed over. If the others have shut down, the client sees just what it would see if that history were true and they had crashed, and then it must believe it. So only knowledge from outside tells the two apart: a newer file. Keys that evolve would not help, since whoever can keep a key can keep its old state. The test is marked as expected to fail.
+
+**Weighed in 0.9.0.** A period of trust for network files would stop every client of a network whose committee has not changed, unless the file renewed itself, and it renews from the very keys that are in doubt. It helps only where old keys stay honest for that period, which nothing here enforces.
+A running client follows handovers every 10 s, and `committee follow` saves them.

@@ -3,7 +3,7 @@
 - Ids: N57, K47
 - Status: open
 - Found by: a model, from the list of known bugs
-- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.twoSplitsThatATestCovers`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java)
+- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java)
 - Exposed: authors of such recursions
 - Meanwhile: run them in a funding slot
 
@@ -22,7 +22,10 @@ Our guess about versions was wrong: an answer's toll could always depend on its 
 
 | Refused | By | Write instead |
 |---|---|---|
-| A split in a loop with `else ()`, though a test before the loop covers it | [The rule for splits](empty-else-waives-a-price.md) | `else abort` |
+| A split in a loop over a computed list, with `else ()`, though a test before the loop covers it | [The rule for splits](empty-else-waives-a-price.md) | `else abort` |
 | A timer's `else` that pays, in a service whose end can only move later | [The rule for timers](../timers-and-the-end.md) | That work in `on end` |
 | A total that equals its pot, but lies in another message | [The rule for totals](../totals-follow-their-pots.md) | Both in one message |
 | A long loop that sends on a computed name, though no one listens | [The merge](deadline-beats-a-call-on-an-open-name.md) | The send first, or the loop in several deployments |
+
+**Narrower in 0.9.0.** An innermost loop over a written list of up to 16 items is followed turn by turn, so a test can cover its splits.
+The timer's `else` was left: an end begins at its latest, so if every `endAt` moves it later, none does anything. Once one moves it earlier, as `on start` may, a timer can be dropped and the refusal is right.

@@ -18,4 +18,4 @@ No release had these changes. The last two rows were seen to prove, and not run.
 
 **Cost.** With an entry in hand or yet to be added, a call may not wait under a key that it read from the state, even for an entry that is always there.
 
-**What remains.** The same two ways of dropping a message still hide a wait for unkeyed state, or under the key in hand: see [the open bug](two-lookups-pay-twice.md). Elsewhere the author still answers for an argument's sign, as in `xs.nth(i % xs.length())`.
+**What remains.** The same two ways of dropping a message still hide a wait for unkeyed state, or under the key in hand: see [the open bug](two-lookups-pay-twice.md). Elsewhere an argument's sign is trusted, and [checked once it is known](prover-trusts-arguments-and-counters.md).

@@ -22,6 +22,8 @@ export interface Bindings {
   readonly views: Readonly<Record<string, MethodShape>>;
   readonly cells: Readonly<Record<string, Shape>>;
   readonly tables: Readonly<Record<string, TableShape>>;
+  /** What has passed the review, for `client.relyOn`. */
+  readonly reviewed?: object;
 }
 
 /** Throws unless a live service has each member as the bindings have it. It may have more. */

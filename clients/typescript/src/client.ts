@@ -35,7 +35,7 @@ import {
 } from "./heights.js";
 import { inquire, type Read } from "./inquiry.js";
 import { TOKEN } from "./items.js";
-import type { Json } from "./json.js";
+import { Json } from "./json.js";
 import { Method, readOffer } from "./method.js";
 import type { Network } from "./network.js";
 import { type Particulars, ParticularsSearch } from "./particulars.js";
@@ -53,6 +53,7 @@ import {
 } from "./proofs.js";
 import type { Cut } from "./proved-cuts.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
+import { readStanding, Reviews } from "./reviews.js";
 import { Roster } from "./roster.js";
 import { digestOf, RULES_OF_ALL, verifyRows } from "./row-proof.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
@@ -161,6 +162,7 @@ export class Client {
   readonly #assembler: ProofAssembler;
   readonly #waits = new Waits();
   readonly #twins: Twins;
+  readonly #reviews: Reviews;
   #openSubmissions = 0;
 
   constructor(
@@ -178,11 +180,37 @@ export class Client {
     );
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
     this.#twins = new Twins(this, this.#options.patienceMs);
+    this.#reviews = new Reviews(
+      this,
+      (name, minHeight) => this.#agreedOf(name, minHeight, readStanding),
+      this.#options.patienceMs,
+    );
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
   }
 
-  /** Sends the same bytes to validators until their fate is known. It never throws. */
+  /**
+   * Lets calls go to the contracts that the command has reviewed. Bindings, and the built file of a
+   * deployment that is submitted, count by themselves.
+   *
+   * @param text of a file from `tollgate build`, or what `tollgate name --json` prints
+   */
+  relyOn(text: string): void {
+    this.#reviews.add(Json.parse(text).get("reviewed"));
+  }
+
+  /**
+   * Sends the same bytes to validators until their fate is known. It never throws. Nothing is sent
+   * that can reach a contract with no review: see {@link relyOn}. Unless it has run already, its
+   * fate is then unknown, and the problem's reason is `unchecked-code`.
+   */
   submit(deployment: Deployment): Promise<Fate> {
+    this.#reviews.add(deployment.trust.reviewed);
+    return deployment.trust.allowFaults === true || this.#reviews.passes(deployment)
+      ? this.#submit(deployment)
+      : this.#reviews.fateOf(deployment).then((fate) => fate ?? this.#submit(deployment));
+  }
+
+  #submit(deployment: Deployment): Promise<Fate> {
     return deployment.mayHaveTwin
       ? this.#twins.fateOf(deployment).then((fate) => fate ?? this.#deliver(deployment))
       : this.#deliver(deployment);
@@ -453,6 +481,7 @@ export class Client {
    */
   async service<B extends Bindings>(bindings: B, name: Name, minHeight = 0): Promise<Service<B>> {
     const offer = await this.#agreedOf(name, minHeight, readOffer);
+    if (bindings.reviewed) this.#reviews.add(Json.parse(JSON.stringify(bindings.reviewed)));
     return bind(this, bindings, pinned(name, offer.pin), offer);
   }
 
@@ -665,7 +694,7 @@ export class Client {
     await this.#present.recent();
     return this.#read(
       async (peer, signal) => read(parseJson(await peer.fetch(request, signal))),
-      new Agreement<T>(this.#roster.overAThird, (answer) => JSON.stringify(answer)),
+      new Agreement<T>(this.#roster.overAThird, (answer) => JSON.stringify(answer, tagged)),
     );
   }
 

@@ -82,6 +82,13 @@ export const SPONSORED_TOKENS = 10_000n;
 /** Anyone may have written one that was received. It is vouched for once its program is checked. */
 type Origin = "own" | "repeatable" | "received" | "vouched for";
 
+/** On what grounds it may be sent to the contracts that it imports. Its bytes do not say. */
+export interface Trust {
+  /** As its program's built file has it. */
+  readonly reviewed?: Json;
+  readonly allowFaults?: boolean;
+}
+
 /** Keys and accounts. */
 type Meant = readonly { readonly publicKey: PublicKey }[];
 
@@ -96,6 +103,7 @@ export class Deployment {
     /** Of the same intent and program, if they have been checked. */
     id?: Hash,
     private readonly origin: Origin = "own",
+    readonly trust: Trust = {},
   ) {
     this.id = id ?? Deployment.#checkedId(intent, program);
   }
@@ -114,13 +122,19 @@ export class Deployment {
   }
 
   /** @param isRepeatable whether its sender chose its nonce, and so may have built it before */
-  static unsigned(intent: Intent, program: Uint8Array, isRepeatable = false): Deployment {
+  static unsigned(
+    intent: Intent,
+    program: Uint8Array,
+    isRepeatable = false,
+    trust?: Trust,
+  ): Deployment {
     return new Deployment(
       intent,
       keysOf(intent).map(() => undefined),
       program,
       undefined,
       isRepeatable ? "repeatable" : "own",
+      trust,
     );
   }
 
@@ -185,7 +199,7 @@ export class Deployment {
   /** The same intent and program, which whoever sees them cannot submit. */
   withoutSignatures(): Deployment {
     const none = this.signatures.map(() => undefined);
-    return new Deployment(this.intent, none, this.program, this.id, this.origin);
+    return new Deployment(this.intent, none, this.program, this.id, this.origin, this.trust);
   }
 
   /**
@@ -251,11 +265,15 @@ export class Deployment {
     return this.#signedWith(signer);
   }
 
-  /** Lets a deployment that was read from bytes or text be signed with no check of its program. */
+  /** Lets it be signed and sent with no check of its program, or of the contracts that it reaches. */
   allowingFaults(): Deployment {
-    return this.origin === "received"
-      ? new Deployment(this.intent, this.signatures, this.program, this.id, "vouched for")
-      : this;
+    return this.vouchedFor({ allowFaults: true });
+  }
+
+  /** For `Program.checked`. */
+  vouchedFor(trust: Trust): Deployment {
+    const origin = this.origin === "received" ? "vouched for" : this.origin;
+    return new Deployment(this.intent, this.signatures, this.program, this.id, origin, trust);
   }
 
   /** Adds the signatures that a copy of it has gathered. */
@@ -348,6 +366,7 @@ export class Deployment {
       this.program,
       this.id,
       this.origin,
+      this.trust,
     );
   }
 }

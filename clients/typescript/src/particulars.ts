@@ -41,7 +41,7 @@ export interface Particulars {
   readonly newOwners?: Owners;
   /** The first paid the fuel. */
   readonly purses: readonly { readonly name?: string; readonly address: Hash }[];
-  /** `client.particulars` names a `call`'s only if the ledger compared them with the method's. */
+  /** A `call`'s have names only if a proved receipt shows that the ledger compared them with the method's. */
   readonly arguments: readonly { readonly name?: string; readonly value: Data }[];
   /** With the methods that a service or an `atomic` block may call of each. */
   readonly imports: readonly (Import & { readonly methods?: readonly string[] })[];
@@ -52,12 +52,26 @@ export interface Particulars {
   readonly bytes: SignedBytes;
 }
 
-/** Throws unless the bytes hash to the id, which the caller takes from a verified receipt. */
-export function verifyParticulars(id: Hash, bytes: SignedBytes): Particulars {
+/**
+ * Throws unless the bytes hash to the id of a verified receipt. Given only that id, it cannot tell
+ * whether a `call`'s names are true, and leaves them out.
+ */
+export function verifyParticulars(
+  receipt: Hash | Certified<Receipt>,
+  bytes: SignedBytes,
+): Particulars {
+  const id = typeof receipt === "string" ? receipt : receipt.id;
   checkId(id, bytes);
   const intent = Decoder.whole(bytes.intent, decodeIntent);
   checkCode(intent, bytes);
-  return particularsOf(id, intent, bytes);
+  const particulars = particularsOf(id, intent, bytes);
+  return typeof receipt !== "string" && bearsOutNames(receipt) ? particulars : byPlace(particulars);
+}
+
+function byPlace(particulars: Particulars): Particulars {
+  return particulars.call
+    ? { ...particulars, arguments: particulars.arguments.map(({ value }) => ({ value })) }
+    : particulars;
 }
 
 function checkId(id: Hash, bytes: SignedBytes): void {
@@ -129,7 +143,7 @@ function isOfMessage(receipt: Receipt): boolean {
  */
 function bearsOutNames(receipt: Receipt | Certified<Receipt>): boolean {
   if (receipt.status !== "executed" && receipt.status !== "faulted") return false;
-  if (!("proof" in receipt)) return true;
+  if (!("proof" in receipt)) return false;
   const checkpoint = checkpointOf(receipt);
   return checkpoint.height === receipt.height && rulesOf(checkpoint) >= NAMING_RULES;
 }
@@ -193,11 +207,7 @@ export class ParticularsSearch {
       const particulars =
         ifReadable(() => particularsOf(id, intent, bytes)) ??
         ifReadable(() => particularsOf(id, intent, { intent: bytes.intent }));
-      const byPlace = particulars?.call &&
-        !this.#named.has(id) && {
-          arguments: particulars.arguments.map(({ value }) => ({ value })),
-        };
-      if (particulars) this.found.set(id, { ...particulars, ...byPlace });
+      if (particulars) this.found.set(id, this.#named.has(id) ? particulars : byPlace(particulars));
     }
     if (!intent || bytes.code) this.#settled.add(id);
     return id;

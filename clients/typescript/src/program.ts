@@ -71,7 +71,7 @@ export interface Call {
    * out, a call whose sponsor gives only fuel and deposit has `SPONSORED_TOKENS`. `null` is none.
    */
   readonly ceiling?: bigint | null;
-  /** Signs arguments that look like a mistake, as `deploy --allow-faults` does. */
+  /** Signs arguments that look like a mistake, and lets it go to a contract with no review, as `deploy --allow-faults` does. */
   readonly allowFaults?: boolean;
 }
 
@@ -80,6 +80,7 @@ export class Program {
   readonly hash: Hash;
   readonly parameters: readonly { readonly name: string; readonly sort: Sort }[];
   readonly purses: readonly string[];
+  readonly #reviewed: Json | undefined;
 
   private constructor(
     private readonly bytes: Uint8Array,
@@ -100,6 +101,7 @@ export class Program {
       "the file lists other imports than its program has",
     );
     this.hash = hashOf(bytes);
+    this.#reviewed = file?.find("reviewed");
   }
 
   /** Reads the text of a file from `tollgate build`. */
@@ -166,6 +168,7 @@ export class Program {
       ceiling === null ? intent : { ...intent, ceiling },
       this.bytes,
       call.nonce !== undefined,
+      { reviewed: this.#reviewed, allowFaults: call.allowFaults },
     );
     return signedAtHand(unsigned, this.bytes, call.signers);
   }
@@ -177,7 +180,7 @@ export class Program {
   checked(received: Deployment): Deployment {
     demand(received.intent.program === this.hash, "that deployment runs another program");
     this.#check(received.intent, received.arguments);
-    return received.allowingFaults();
+    return received.vouchedFor({ reviewed: this.#reviewed });
   }
 
   #check(intent: Intent, values: readonly Data[]): void {

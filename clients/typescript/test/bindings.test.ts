@@ -46,7 +46,7 @@ async function valueOf<T>(call: TypedCall<T>): Promise<T> {
 
 test("the command writes the bindings that these tests are compiled against", async () => {
   const kept = readFileSync(SOURCE.replace(".rho", ".bindings.ts"), "utf8");
-  const expected = kept.replace(kinds.program, program.hash);
+  const expected = kept.replaceAll(kinds.program, program.hash);
   assert.equal(await net.run("bindings", SOURCE, "--typescript"), expected);
   assert.equal(await net.run("bindings", "kinds.json", "--typescript"), expected);
   const block = resolve("examples/services/bid.rho");
@@ -87,7 +87,8 @@ test("a sponsored caller finds its call in its history, with its method and argu
   const birth = await net.client.receipt(service.name.pin);
   const other = (await net.client.particulars([birth])).get(birth.id);
   assert.ok(other && other.call === undefined);
-  assert.deepEqual(verifyParticulars(id, found.bytes), found);
+  assert.deepEqual(verifyParticulars(outcome.receipt, found.bytes), found);
+  assert.deepEqual(verifyParticulars(id, found.bytes), { ...found, arguments: [{ value: 0n }] });
   assert.throws(() => verifyParticulars(id, other.bytes), /another's/);
   assert.throws(() => verifyParticulars(id, { ...found.bytes, code: other.bytes.code }), /signed/);
 });

@@ -26,4 +26,5 @@ export default {
     "words": { key: "String<8>", row: [] },
     "pairs": { key: [["", "Int"], ["", "Bool"]], row: "Bytes<4>" },
   },
+  reviewed: {"code":[{"program":"0b9224041270476cc757a66ad1d65b531c96495c31634de496e25dfdc37844e6","imports":[],"times":{"due":[],"sums":[]},"conditions":{"arguments":[],"apart":[]},"needsNoNotice":false}],"running":[]},
 } as const satisfies Bindings;

@@ -159,6 +159,7 @@ test("a method is called by name, whatever one validator says of it", async (t) 
   const lie = JSON.stringify({ deployment: id, program: { service: { methods } } });
   const { client } = await clientOf(net.network, t, [onlyAt(TERMS, sending(lie))]);
 
+  client.relyOn(net.read("till.json"));
   const buy = await client.method(till, "buy", height);
   const signers = [SigningKey.development(1)] as const;
   const fate = await client.submit(

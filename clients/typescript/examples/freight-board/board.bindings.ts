@@ -2,7 +2,7 @@
 import type { Bindings } from "@tollgate/client";
 
 export default {
-  program: "5d580df53cebebed438901f19d9db73ac7699e691b1e59b37d6d692531c64c21",
+  program: "f1280b086844c5f578612a800bce54af7b6239c3f111cb597a3a33b462efb858",
   methods: {
     "post": { parameters: [["route", "String<64>"], ["budget", "Stack<_>"]], result: "Nat" },
     "bid": { parameters: [["load", "Nat"], ["price", "Nat"]], result: [] },
@@ -20,4 +20,5 @@ export default {
     "bids": { key: [["load", "Nat"], ["carrier", "Address"]], row: "Nat" },
     "bidsBy": { key: [["carrier", "Address"], ["load", "Nat"]], row: "Nat" },
   },
+  reviewed: {"code":[{"program":"f1280b086844c5f578612a800bce54af7b6239c3f111cb597a3a33b462efb858","imports":[],"times":{"due":[],"sums":[]},"conditions":{"arguments":[],"apart":[]},"needsNoNotice":false}],"running":[]},
 } as const satisfies Bindings;

@@ -305,6 +305,7 @@ test("the board lists every load, however many pages they take", async (t) => {
   const to = `--arg=to=${formatAddress(Purse.of(shipper).address)}`;
   await asOperator("call", "operator.key", "bank", "issue", to, "--arg=amount=60");
   const name = { publisher: Purse.of(operator).address, label: "freight" };
+  net.client.relyOn(await net.run("name", "operator.key", "freight", "--json"));
   const post = await net.client.method(name, "post");
   const posting = { signers: [shipper], arguments: { route: "many", budget: 1n } } as const;
   const { dollar } = (await (await fetch(`${origin}/setup.json`)).json()) as { dollar: string };

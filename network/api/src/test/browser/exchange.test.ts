@@ -38,7 +38,10 @@ async function send(...words: string[]): Promise<string> {
 
 async function executed<T>(call: TypedCall<T>) {
   const outcome = await call.submit();
-  assert.ok(outcome.kind === "executed", "message" in outcome ? outcome.message : outcome.kind);
+  assert.ok(
+    outcome.kind === "executed",
+    "message" in outcome ? outcome.message : "problem" in outcome ? outcome.problem : outcome.kind,
+  );
   await net.reach(outcome.receipt.height);
   return outcome;
 }
@@ -86,7 +89,7 @@ const dollarsOf = async (index: number) =>
   (await net.client.assetBalance(Purse.of(user(index)).address, dollar)).balance;
 
 test("the command writes the bindings that this is compiled against", async () => {
-  const hash = /[0-9a-f]{64}/;
+  const hash = /[0-9a-f]{64}/g;
   for (const file of ["shipments", "shipments-2"]) {
     const kept = readFileSync(`network/api/src/test/browser/${file}.bindings.ts`, "utf8");
     const written = await net.run("bindings", source(file), "--typescript");
@@ -124,6 +127,7 @@ test("open escrows outlast an upgrade, and a change of their parties' keys", asy
     net.client.service(second, name).catch(() => false as const),
   );
   await net.reach((await next.cells()).height);
+  net.client.relyOn(await net.run("name", "dev:0", "shipments", "--json"));
   const row = { lane: "CHI-DAL", shipper: addressOf(1), assignee: [], due: TOMORROW, policy: [] };
   const open = { ...row, state: "Accepted", carrier: [addressOf(2)], pay: 4000n };
   assert.deepEqual((await next.tables.loads.get(1n)).value, open);

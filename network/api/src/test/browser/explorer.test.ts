@@ -377,14 +377,36 @@ visit("a call's arguments have names only if the ledger compared them", async (p
   }
 });
 
+visit("a service's page names its enumerations and its columns", async (page) => {
+  const source = `enum State { Open, Shut }
+    service "gate" ends never {
+      cell state: State = State.Open // cell state: Nat
+      table passes: Nat -> (holder: Address, last: State)
+      method set(next: State) { state = next }
+    }`;
+  await net.deploy(await net.build("gate", net.write("gate.rho", source)), { signers: [alice] });
+  await search(page, `${publisher}/gate`);
+  const text = await cardOf(page, "Service").innerText();
+  assert.match(text, /state\s+State\s+The ledger has String<\d+>/);
+  assert.match(text, /passes\s+Nat -> \(holder: Address, last: State\)/);
+  assert.match(text, /set\s+\(next: State\)/);
+  assert.match(text, /Enumeration\s+State\s+{Open, Shut}/);
+});
+
 visit(
-  "a service's page names its enumerations",
+  "a balance that its validator has changed is not shown",
   async (page) => {
-    const source =
-      'enum State { Open, Shut }\nservice "gate" ends never { cell state: State = State.Open }';
-    await net.deploy(await net.build("gate", net.write("gate.rho", source)), { signers: [alice] });
-    await search(page, `${publisher}/gate`);
-    assert.match(await cardOf(page, "Service").innerText(), /state\s+State/);
+    await page.route(/\/v1\/purses\/[^/?]+(\?|$)/, async (route) => {
+      const response = await route.fetch();
+      const body = (await response.text()).replace(
+        /("balance": ?"?)\d+/,
+        (_, key: string) => `${key}777777`,
+      );
+      await route.fulfill({ response, body });
+    });
+    await search(page, publisher);
+    await page.getByText("Balance").first().waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /777,?777/);
   },
   "journal/bugs/explorer-shows-the-ledgers-types.md",
 );

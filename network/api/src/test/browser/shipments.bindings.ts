@@ -29,4 +29,5 @@ export default {
     "loads": { key: "Nat", row: [["state", { oneOf: ["Tendered", "Accepted", "Delivered", "Disputed"] }], ["lane", "String<16>"], ["shipper", "Address"], ["carrier", { list: "Address", max: 1 }], ["assignee", { list: "Address", max: 1 }], ["due", "Int"], ["pay", "Stack<_>"]] },
     "owed": { key: [["payee", "Address"], ["debt", "Nat"]], row: "Stack<_>" },
   },
+  reviewed: {"code":[{"program":"495b3c611fe6ef76384c07c1287185296298fe794f343ce02a7f88806f0f7af5","imports":[],"times":{"due":[],"sums":[]},"conditions":{"arguments":[],"apart":[]},"needsNoNotice":false},{"program":"f5dde4a1c0865fb14636c1fe99a04f395f8338d898b091adb47802788712d6ac","imports":[{"name":"members","label":"members","program":"495b3c611fe6ef76384c07c1287185296298fe794f343ce02a7f88806f0f7af5"}],"times":{"due":[],"sums":[]},"conditions":{"arguments":[],"apart":[]},"needsNoNotice":false}],"running":[]},
 } as const satisfies Bindings;

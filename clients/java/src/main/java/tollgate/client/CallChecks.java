@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,21 @@ final class CallChecks {
       String text = program.program().source();
       objection =
           Inspection.objectionToBuilt(program, imported)
+              .or(() -> flawAmong(imported.values()))
               .or(() -> Inspection.objectionToOffers(program, imported))
               .or(() -> Inspection.doubtAboutBuilt(program, imported, text).map(Code::inDoubt));
       times = Inspection.times(program);
+    }
+
+    /** The part of their review that needs no network. */
+    private static Optional<Unproved> flawAmong(Collection<VerifiedProgram> imported) {
+      return imported.stream()
+          .flatMap(it -> Inspection.objectionToBuilt(it, Map.of()).stream())
+          .findFirst()
+          .map(
+              why ->
+                  new Unproved(
+                      why.code(), "in an import, " + Review.placed(why), 0, 0, Review.ADVICE));
     }
 
     private static Unproved inDoubt(Unproved why) {
@@ -102,14 +115,14 @@ final class CallChecks {
           supply.isEmpty()
               && ofArguments(call, Checks.SUPPLY_MAX).isPresent()
               && ofArguments(call, 0).isEmpty();
-      String advice =
-          restsOnSupply
-              ? "That may not be so on this network: give the draft its supply()."
-              : why.advice().replace("add --allow-faults", "use allowingFaults()");
-      String place = why.line() == 0 ? "" : "in line " + why.line() + ", ";
-      throw new MalformedException(
-          "%s: %s%s. %s".formatted(why.code(), place, why.message(), advice));
+      String advice = "That may not be so on this network: give the draft its supply().";
+      refuse(restsOnSupply ? new Unproved(why.code(), why.message(), why.line(), 0, advice) : why);
     }
+  }
+
+  static void refuse(Unproved why) {
+    String advice = why.advice().replace("add --allow-faults", "use allowingFaults()");
+    throw new MalformedException("%s: %s. %s".formatted(why.code(), Review.placed(why), advice));
   }
 
   private static Code codeOf(VerifiedProgram program, List<Hash> pins, List<Published> known) {

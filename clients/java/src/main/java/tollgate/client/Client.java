@@ -61,6 +61,7 @@ public final class Client implements AutoCloseable {
   private final Histories histories;
   private final OldReceipts old = new OldReceipts(this);
   private final Twins twins = new Twins(this);
+  private final Reviews reviews = new Reviews(this);
 
   private Client(NetworkFile network, Options options, Clock clock) {
     this.network = network;
@@ -142,11 +143,36 @@ public final class Client implements AutoCloseable {
 
   /**
    * Sends a signed deployment until its fate is known or patience runs out. The future never fails.
+   * Nothing is sent if a contract that it can reach fails its {@link Review}. Unless it has run
+   * already, its fate is then unknown, and the problem's reason is the flaw's code.
    *
    * @param deployment with its program attached, which is left off whenever its hash will do
    * @param preference the validators to try first, such as the nearest; the others follow
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
+    List<Integer> first = checked(preference);
+    return reviews
+        .objectionTo(deployment)
+        .thenCompose(
+            objection ->
+                objection
+                    .map(why -> withheld(deployment, why))
+                    .orElseGet(() -> submitAllowingFaults(deployment, first)));
+  }
+
+  /** A copy may have been sent before, or by another. */
+  private CompletableFuture<Result> withheld(Deployment deployment, Problem why) {
+    return receipt(deployment.id(), 0)
+        .handle(
+            (proof, _) ->
+                proof != null && proof.receipt().status().isFinal()
+                    ? new Result(new Fate.Final(proof), 0, 0, 0, 0)
+                    : new Result(new Fate.Unknown(why), 0, 0, 0, 0));
+  }
+
+  /** The same with no review, as {@code submit --allow-faults} does. */
+  public CompletableFuture<Result> submitAllowingFaults(
+      Deployment deployment, List<Integer> preference) {
     List<Integer> order = dispatch.withFollowers(checked(preference));
     if (!deployment.isRepeatable()) {
       return deliver(deployment, order);
@@ -465,6 +491,10 @@ public final class Client implements AutoCloseable {
       transport.loop().execute(dispatch::giveUpAll);
       transport.close();
     }
+  }
+
+  Reviews reviews() {
+    return reviews;
   }
 
   Dispatch dispatch() {

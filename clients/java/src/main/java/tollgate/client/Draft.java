@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -29,6 +30,7 @@ import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Role;
 import tollgate.protocol.Window;
+import tollgate.prover.Unproved;
 import tollgate.schema.WholeText;
 
 /**
@@ -59,6 +61,7 @@ public final class Draft {
   private OptionalLong supply = OptionalLong.empty();
   private OptionalLong ceiling = OptionalLong.empty();
   private boolean hasNoCeiling;
+  private Optional<Unproved> objection = Optional.empty();
   private boolean allowsFaults;
   private boolean keepsGuardians;
 
@@ -208,10 +211,16 @@ public final class Draft {
 
   /**
    * Lets the checks see the code of the imports that are pinned to this. Without it, a program
-   * whose safety depends on that code is refused.
+   * whose safety depends on that code is refused. So is any, if that code has a flaw.
    */
   public Draft against(Published imported) {
     known.add(imported);
+    return this;
+  }
+
+  /** Notes what a review has found in the contracts that it reaches. */
+  Draft despite(Optional<Unproved> found) {
+    objection = found;
     return this;
   }
 
@@ -321,6 +330,7 @@ public final class Draft {
     PurseNames.requireMeant(program.program(), intent, purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {
+      objection.ifPresent(CallChecks::refuse);
       CallChecks.require(call, supply, known);
     }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));

@@ -44,6 +44,17 @@ public record Published(
     return upgradeCode.length() == 0 ? program() : checked(upgradeCode);
   }
 
+  /** Until when no other code can answer it, if it was looked up at that time. */
+  long standsUntilMs(long askedMs) {
+    return upgradable
+        .map(
+            it ->
+                Math.min(
+                    askedMs + Math.min(it.noticeMs(), Integer.MAX_VALUE),
+                    it.posted().map(Posted::dueMs).orElse(Long.MAX_VALUE)))
+        .orElse(type.isUpgradable() ? askedMs : Long.MAX_VALUE);
+  }
+
   /** Those of the code that it runs now. None are known if it began before rules 6. */
   public List<Import> imports() {
     return intent

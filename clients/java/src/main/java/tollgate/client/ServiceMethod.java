@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tollgate.codec.Hash;
@@ -19,6 +20,7 @@ import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
+import tollgate.prover.Unproved;
 import tollgate.schema.CallProgram;
 import tollgate.schema.Terms;
 
@@ -36,6 +38,7 @@ public final class ServiceMethod {
   private final Import service;
   private final Map<String, Data> assets = new LinkedHashMap<>();
   private final VerifiedProgram program;
+  private Optional<Unproved> objection = Optional.empty();
 
   /** For a signature and a pin that are trusted already. */
   public ServiceMethod(Import service, Signature signature) {
@@ -53,14 +56,24 @@ public final class ServiceMethod {
     assets.putAll(assets(signature, terms::assetOf));
   }
 
-  /** As {@link Client#published} finds it. Keep it for as long as that service lives. */
+  /**
+   * As {@link Client#published} finds it. Keep it for as long as that service lives. If it fails
+   * its {@link Review}, its drafts are not built unless they allow faults.
+   */
   public static CompletableFuture<ServiceMethod> find(Client client, Name service, String method) {
     return client
         .published(service)
-        .thenApply(
+        .thenCompose(
             it -> {
               Signature signature = signatureIn(it, method);
-              return new ServiceMethod(service, it.terms().orElseThrow(), signature);
+              ServiceMethod found = new ServiceMethod(service, it.terms().orElseThrow(), signature);
+              return Callbacks.apart(
+                      client.reviews().objectionTo(found.service, Map.of(service, it)))
+                  .thenApply(
+                      objection -> {
+                        found.objection = objection;
+                        return found;
+                      });
             });
   }
 
@@ -114,7 +127,7 @@ public final class ServiceMethod {
   public Draft draft(Domain network) {
     Draft draft = new Draft(network, program).importing(CallProgram.IMPORT, service);
     defaults().forEach(draft::argument);
-    return draft;
+    return draft.despite(objection);
   }
 
   private static Signature signatureIn(Published found, String method) {

@@ -174,17 +174,20 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
         && !(isAccepted && at.height() == receipt.height() && at.rules() >= NAMING_RULES);
   }
 
-  /** All but {@code intent} and {@code code} is a readable copy. */
+  /**
+   * All but {@code intent} and {@code code} is a readable copy. With no receipt, the names of a
+   * call's arguments are only claimed.
+   */
   public Map<String, @Nullable Object> toJson() {
-    return toJson(true);
+    return toJson(call().isPresent() ? "claimedName" : "name", true);
   }
 
   /** The same beside its receipt, without names that may be false. */
   public Map<String, @Nullable Object> toJson(CertifiedReceipt proof) {
-    return toJson(!mayMisname(proof));
+    return toJson("name", !mayMisname(proof));
   }
 
-  private Map<String, @Nullable Object> toJson(boolean namesArguments) {
+  private Map<String, @Nullable Object> toJson(String nameField, boolean namesArguments) {
     Optional<Header> header = program.map(it -> it.program().header());
     return Json.object(
         "signers", signers(),
@@ -215,11 +218,10 @@ public record Particulars(Intent intent, Optional<VerifiedProgram> program) {
                 arguments(),
                 (it, i) ->
                     Json.object(
-                        "name",
-                            header
-                                .filter(_ -> namesArguments)
-                                .map(h -> h.parameters().get(i).name()),
-                        "value", DataJson.of(it))),
+                        nameField,
+                        header.filter(_ -> namesArguments).map(h -> h.parameters().get(i).name()),
+                        "value",
+                        DataJson.of(it))),
         "intent", Shapes.base64(intent.toBytes().array()),
         "code", program.map(it -> Shapes.base64(it.bytes())));
   }

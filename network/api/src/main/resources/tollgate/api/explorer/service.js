@@ -1,6 +1,7 @@
 // What a service offers and keeps.
 import { api, ifCurrent, ifKnown } from "./api.js";
 import { assetLink, isToken } from "./assets.js";
+import { declarationsIn } from "./declared.js";
 import { card, el, facts, hashLink, table } from "./dom.js";
 import { shown, when } from "./terms.js";
 
@@ -18,10 +19,18 @@ import { shown, when } from "./terms.js";
  */
 export async function serviceCard(name, published) {
   const { address, endsAtMs, upgradeProgram, stacks = [] } = published;
-  const { service, hash } = upgradeProgram ?? published.program;
+  const { service, hash, source } = upgradeProgram ?? published.program;
   if (!service) return undefined;
   const answer = await ifCurrent(ifKnown(api.cells(name)));
   const values = new Map(answer?.deployment === published.deployment ? answer.value.map : []);
+  const declared = declarationsIn(source);
+  /** @type {(member: string, stored: string) => HTMLElement} */
+  const typeOf = (member, stored) => {
+    const written = declared.get(member) ?? stored;
+    return [written, `${written}: ()`].includes(stored)
+      ? el("code", stored)
+      : el("div", el("code", written), el("div.note", "The ledger has ", el("code", stored)));
+  };
   return card(
     "Service",
     facts({
@@ -35,7 +44,10 @@ export async function serviceCard(name, published) {
         ...service.methods.map(({ name, isView, parameters, result }) => [
           isView ? "View" : "Method",
           name,
-          el("code", `(${parameters.map((it) => `${it.name}: ${it.type}`).join(", ")}): ${result}`),
+          typeOf(
+            `${isView ? "view" : "method"} ${name}`,
+            `(${parameters.map((it) => `${it.name}: ${it.type}`).join(", ")}): ${result}`,
+          ),
           el(
             "div",
             ...stacks
@@ -46,15 +58,20 @@ export async function serviceCard(name, published) {
         ...service.cells.map(({ name, type }) => [
           "Cell",
           name,
-          el("code", type),
+          typeOf(`cell ${name}`, type),
           values.has(name) && shown(values.get(name), type),
         ]),
         ...service.tables.map(({ name, key, value }) => [
           "Table",
           name,
-          el("code", `${key} -> ${value}`),
+          typeOf(`table ${name}`, `${key} -> ${value}`),
           el("span.note", "Its rows are not shown here. Run ", el("code", "tollgate state")),
         ]),
+        ...[...declared].flatMap(([member, written]) => {
+          const [kind = "", name] = member.split(" ");
+          const title = { enum: "Enumeration", type: "Type" }[kind];
+          return title ? [[title, name, el("code", written), ""]] : [];
+        }),
       ],
     ),
   );

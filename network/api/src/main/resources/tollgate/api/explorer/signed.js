@@ -12,7 +12,7 @@ import { purseLink, shown } from "./terms.js";
  * @property {keyof typeof TITLES} role
  * @property {{threshold: number, keys: string[], limited: LimitedKey[], guardians?: Owners["guardians"], isProposal: boolean}} [newOwners]
  * @property {{name?: string, address: string}[]} purses
- * @property {{name?: string, value?: unknown}[]} arguments
+ * @property {{name?: string, claimedName?: string, value?: unknown}[]} arguments
  * @property {string[]} [types]
  * @property {{name: Name, pin: string}[]} imports
  * @property {{method: string}} [call]
@@ -76,9 +76,9 @@ export function signedCard(id, particulars, areNamesChecked) {
           hashLink("deployment", pin),
         ]),
         ...(call ? [["Method", el("bdi", call.method), ""]] : []),
-        ...particulars.arguments.map(({ name, value = null }, i) => [
+        ...particulars.arguments.map(({ name, claimedName, value = null }, i) => [
           "Argument",
-          call && !areNamesChecked ? `#${i + 1}` : name,
+          call && !areNamesChecked ? `#${i + 1}` : (name ?? claimedName),
           shown(value, code === undefined ? "Bytes" : types?.[i]),
         ]),
         ...purses.map(({ name, address }) => ["Purse", name, purseLink(address)]),

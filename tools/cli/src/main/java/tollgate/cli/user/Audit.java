@@ -11,9 +11,14 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import tollgate.cli.Failure;
+import tollgate.client.Callees;
+import tollgate.client.PinnedImports;
 import tollgate.client.Published;
+import tollgate.client.Review;
+import tollgate.client.RunningContract;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
@@ -66,9 +71,9 @@ record Audit(
     boolean needsImports = !pins.isEmpty() && (!allowsFaults || program.program().direct() != null);
     PinnedImports pinned =
         needsImports && isOnline.getAsBoolean()
-            ? PinnedImports.of(call.intent().imports(), known.names(), target.session())
+            ? PinnedImports.of(call.intent().imports(), known.names(), target.session().lookups())
             : PinnedImports.NONE;
-    pinned.requireNames(call);
+    requireNames(call, pinned);
     if (allowsFaults) {
       return WAIVED;
     }
@@ -100,13 +105,37 @@ record Audit(
             : List.of());
   }
 
+  /** Refuses a program that calls an import's parameters by other names than the import has. */
+  private static void requireNames(Call call, PinnedImports pinned) {
+    Direct code = call.program().program().direct();
+    if (code == null) {
+      return;
+    }
+    pinned
+        .found()
+        .forEach(
+            (index, name) -> {
+              Optional<String> how =
+                  name.running()
+                      .flatMap(
+                          it -> Inspection.contradiction(code.imports().get(index), it.program()));
+              if (how.isPresent()) {
+                String label = Shown.quoted(call.intent().imports().get(index).name().label());
+                throw Failure.of(
+                    "unknown-import",
+                    "this was built for another %s: %s".formatted(label, how.get()));
+              }
+            });
+  }
+
   private static List<Unproved> distrust(Call call, Known known, Session session) {
     List<Unproved> all =
         new ArrayList<>(
-            Callees.objections(call.intent().imports(), known.names(), known.isDraft(), session));
+            Callees.of(call.intent().imports(), known.names(), session.lookups())
+                .objections(known.isDraft(), Shown::quoted));
     if (known.proved().isEmpty() && !call.program().program().source().isEmpty()) {
       RunningContract own = new RunningContract(new Terms(call.intent(), call.program()));
-      Review.of(own, session).ofSource().ifPresent(all::add);
+      Review.of(own, session.lookups()).ofSource().ifPresent(all::add);
     }
     return all;
   }

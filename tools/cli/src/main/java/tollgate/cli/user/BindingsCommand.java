@@ -32,14 +32,17 @@ final class BindingsCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     try (var _ = target) {
-      VerifiedProgram program = linking.load(file, target, null).program();
+      BuiltProgram built = linking.load(file, target, null);
+      VerifiedProgram program = built.program();
       Outline outline =
           Inspection.outline(program)
               .orElseThrow(
                   () ->
                       Failure.of(
                           "no-service", file + " has no service. Give the file that declares one"));
-      String module = TypeScriptBindings.of(program.hash(), outline);
+      Reviewed reviewed =
+          new Reviewed().withBuilt(built, file, Reviewed.anywhere(built), linking, target);
+      String module = TypeScriptBindings.of(program.hash(), outline, reviewed.toJson());
       console.result(Json.object("program", program.hash(), "typescript", module), module);
     }
     return OK;

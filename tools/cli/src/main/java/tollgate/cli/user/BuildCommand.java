@@ -5,8 +5,6 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +58,9 @@ final class BuildCommand implements Action {
       if (!linking.proving.allowsFaults) {
         BuiltConditions conditions = conditionsOf(built);
         contents.put("conditions", conditions.toJson());
+        contents.put(
+            "reviewed",
+            new Reviewed().withBuilt(built, file, conditions, linking, target).toJson());
         conditions
             .lines()
             .forEach(it -> console.progress("For TypeScript it is checked for " + it));
@@ -107,8 +108,7 @@ final class BuildCommand implements Action {
       return new BuiltConditions(Inspection.Clearance.refused(flaw.get()), null);
     }
     Map<String, Data> given = linking.arguments.values(built.program().program(), target);
-    // To the day, so that building twice gives one file.
-    long nowMs = Instant.now().truncatedTo(ChronoUnit.DAYS).toEpochMilli();
+    long nowMs = Reviewed.todayMs();
     var anywhere = Inspection.clearance(built.program(), given, Checks.SUPPLY_MAX, nowMs);
     if (!target.isGiven()
         || anywhere.equals(Inspection.clearance(built.program(), given, 1, nowMs))) {

@@ -1,5 +1,7 @@
 package tollgate.cli.user;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -25,9 +27,14 @@ import tollgate.schema.Shapes;
 /**
  * A proved program, and the labels of its imports, which its bytes do not hold.
  *
+ * @param files by an import's name, the source that it names. A built file has none
  * @param markup what a network has just added to its cost. A file has none, since its build agreed
  */
-record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Markup markup) {
+record BuiltProgram(
+    VerifiedProgram program,
+    List<Label> imports,
+    Map<String, String> files,
+    @Nullable Markup markup) {
   static final String EXTENSION = ".json";
 
   private static final String FORMAT = "tollgate-program";
@@ -67,6 +74,9 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
     return new BuiltProgram(
         proof.program(),
         proof.imports().stream().map(spec -> Label.of(spec, parameters)).toList(),
+        proof.imports().stream()
+            .filter(it -> it.file() != null)
+            .collect(toMap(ImportSpec::name, ImportSpec::file)),
         proof.markup().orElse(null));
   }
 
@@ -93,7 +103,7 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
   }
 
   /** For a client that cannot read a program's body. */
-  private Object timesInJson() {
+  Object timesInJson() {
     Set<List<String>> sums = new LinkedHashSet<>();
     Set<String> due = new LinkedHashSet<>();
     for (var use : Inspection.times(program)) {
@@ -109,7 +119,7 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
     JsonValue bytes = json.checkFormat(FORMAT, VERSION).get("program");
     return switch (Checker.check(bytes.base64())) {
       case VerifiedProgram program ->
-          new BuiltProgram(program, json.get("imports").list(Label::fromJson), null);
+          new BuiltProgram(program, json.get("imports").list(Label::fromJson), Map.of(), null);
       case Refusal refusal -> throw bytes.complaint("does not check: " + refusal);
     };
   }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tollgate.client.Published;
+import tollgate.client.RunningContract;
 import tollgate.codec.Hash;
 import tollgate.protocol.Name;
 import tollgate.schema.Json;
@@ -31,9 +32,10 @@ record ContractReport(TermsReport first, List<Standing> names) {
           found.upgrade(),
           found
               .upgrade()
-              .flatMap(id -> RunningContract.upgradeOf(found, id, session))
+              .flatMap(id -> RunningContract.upgradeOf(found, id, session.lookups()))
               .map(it -> TermsReport.of(it, session)),
-          RunningContract.postedFor(found, session).map(it -> TermsReport.of(it, session)));
+          RunningContract.postedFor(found, session.lookups())
+              .map(it -> TermsReport.of(it, session)));
     }
 
     static Standing unchecked(String label) {

@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import java.io.IOException;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
+import tollgate.client.Review;
 import tollgate.protocol.Call;
 import tollgate.prover.Unproved;
 
@@ -21,12 +22,8 @@ final class Flaws {
     return Audit.of(call, Audit.Known.NOTHING, areAllowed, target, mustAsk);
   }
 
-  static String placed(Unproved why) {
-    return (why.line() == 0 ? "" : "in line " + why.line() + ", ") + why.message();
-  }
-
   static Failure failureOf(Unproved why) {
-    return Failure.of(why.code(), placed(why))
+    return Failure.of(why.code(), Review.placed(why))
         .with("line", why.line())
         .with("advice", why.advice());
   }

@@ -19,6 +19,7 @@ import tollgate.cli.Pairs;
 import tollgate.cli.language.Arguments;
 import tollgate.cli.language.ProofOptions;
 import tollgate.client.Draft;
+import tollgate.client.PinnedImports;
 import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
 import tollgate.codec.Hash;
@@ -109,7 +110,9 @@ final class Linking {
     for (BuiltProgram.Label label : built.imports()) {
       String given = publishers.get(label.name());
       if (given != null && target.isGiven()) {
-        TollProbe.published(nameOf(label, null), target.session())
+        Name name = nameOf(label, null);
+        TollProbe.published(name, target.session())
+            .map(it -> names.computeIfAbsent(name, _ -> it))
             .filter(it -> References.pin(given).map(it.deployment()::equals).orElse(true))
             .ifPresent(it -> found.put(declared.indexOf(label.name()), it));
       }

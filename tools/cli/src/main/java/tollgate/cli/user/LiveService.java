@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.client.Published;
+import tollgate.client.RunningContract;
 import tollgate.compiler.Outline;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.Service;
@@ -81,7 +82,7 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
       Published found = session.ifPublished(names.get(i), 0).orElse(null);
       if (found != null) {
         reached.put(names.get(i), found);
-        RunningContract.importsBehind(found, session).stream()
+        RunningContract.importsBehind(found, session.lookups()).stream()
             .map(Import::name)
             .filter(it -> !names.contains(it))
             .forEach(names::add);

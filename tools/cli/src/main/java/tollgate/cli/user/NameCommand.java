@@ -19,6 +19,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.user.ContractReport.Standing;
 import tollgate.client.Published;
+import tollgate.client.RunningContract;
 import tollgate.client.Subject;
 import tollgate.client.ValidatorApi;
 import tollgate.client.http.Call;
@@ -64,6 +65,9 @@ final class NameCommand implements Action {
           ContractReport.of(contract, List.of(Standing.of(name, found, session)), session);
       Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
       json.putAll(report.toJson());
+      if (console.isJson()) {
+        json.put("reviewed", new Reviewed().withRunning(name, found, session.lookups()).toJson());
+      }
       boolean isLabelKept =
           Session.await(Session.rules(session.client())) >= FIRST_RULES_KEEPING_LABELS;
       console.result(json, describe(name, answer, isLabelKept) + "\n" + report.text());

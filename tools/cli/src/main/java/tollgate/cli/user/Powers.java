@@ -16,6 +16,8 @@ import tollgate.cli.Failure;
 import tollgate.cli.language.Cautions;
 import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Published;
+import tollgate.client.Review;
+import tollgate.client.RunningContract;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
@@ -73,7 +75,7 @@ final class Powers {
     if (called.running().filter(it -> it.program().source().isEmpty()).isPresent()) {
       rows.add(row("warning", Shown.quoted(label) + ": " + Review.NO_SOURCE));
     }
-    rows.addAll(overImports(RunningContract.importsBehind(called, session), session));
+    rows.addAll(overImports(RunningContract.importsBehind(called, session.lookups()), session));
     return rows;
   }
 
@@ -81,7 +83,9 @@ final class Powers {
     Map<Name, Published> reached =
         LiveService.reachedFrom(first.stream().map(Import::name).toList(), session);
     Set<Import> pinned = new LinkedHashSet<>(first);
-    reached.values().forEach(it -> pinned.addAll(RunningContract.importsBehind(it, session)));
+    reached
+        .values()
+        .forEach(it -> pinned.addAll(RunningContract.importsBehind(it, session.lookups())));
     List<String> rows = new ArrayList<>();
     for (Import wanted : pinned) {
       Published found = reached.get(wanted.name());
@@ -163,7 +167,7 @@ final class Powers {
   static List<String> freezable(Call call, Session session) {
     List<String> rows = new ArrayList<>();
     for (Hash id : assetsOf(call)) {
-      Optional<Asset> asset = RunningContract.ifKept(session.asset(id));
+      Optional<Asset> asset = session.lookups().ifKept(session.asset(id));
       if (asset.isEmpty()) {
         rows.add(row("unchecked", "no issuer is known of asset " + id));
       } else if (asset.get().isFreezable()) {

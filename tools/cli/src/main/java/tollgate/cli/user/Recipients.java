@@ -3,8 +3,10 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Option;
@@ -29,10 +31,14 @@ final class Recipients {
 
   private final Set<Hash> unchecked = new LinkedHashSet<>();
 
+  /** By the purse file that names each. */
+  private final Map<String, Hash> soleSpenders = new LinkedHashMap<>();
+
   Hash address(String reference) throws IOException {
     if (TextForm.isHex(reference)) {
       unchecked.add(Hash.fromHex(reference));
     }
+    References.soleSpenderOf(reference).ifPresent(it -> soleSpenders.put(reference, it));
     return References.address(reference);
   }
 
@@ -52,6 +58,19 @@ final class Recipients {
   }
 
   void check(Target target) throws IOException {
+    for (var purse : soleSpenders.entrySet()) {
+      if (target
+          .askIfInReach(client -> client.program(purse.getValue()))
+          .filter(it -> !it.program().header().imports().isEmpty())
+          .isPresent()) {
+        throw Failure.of(
+                "unbound-import",
+                purse.getKey()
+                    + " is bound to a program with an import, so its key alone can take all that it holds")
+            .explained(
+                "Nothing was sent. Empty that purse, and use another. To pay it all the same, give its tg1….");
+      }
+    }
     if (acceptsHex || unchecked.isEmpty()) {
       return;
     }

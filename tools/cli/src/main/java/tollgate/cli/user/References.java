@@ -141,6 +141,13 @@ final class References {
     return isPasted(reference) ? pasted(TextForm.ADDRESS, reference) : purse(reference).address();
   }
 
+  /** The only program that may spend a purse, if its file is named and says so. */
+  static Optional<Hash> soleSpenderOf(String reference) throws IOException {
+    return isPasted(reference)
+        ? Optional.empty()
+        : Optional.ofNullable(purse(reference).policy().program());
+  }
+
   private static Hash pasted(TextForm form, String text) {
     try {
       return form.parseOrHex(text);

@@ -142,7 +142,8 @@ final class Sending {
     try {
       console.progress("sending " + deployment.id());
       mayHaveRun = true;
-      fate = target.session().client().submit(deployment).join().fate();
+      // The command has made its own review.
+      fate = target.session().client().submitAllowingFaults(deployment, List.of()).join().fate();
     } finally {
       Runtime.getRuntime().removeShutdownHook(lastWords);
     }

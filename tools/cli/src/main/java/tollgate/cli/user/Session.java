@@ -14,6 +14,7 @@ import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Fate;
+import tollgate.client.Lookups;
 import tollgate.client.Options;
 import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
@@ -34,6 +35,7 @@ final class Session implements AutoCloseable {
   private static final int ASSETS_AT_ONCE = 16;
 
   private final Client client;
+  private final Lookups lookups;
   private final NetworkFile network;
   private final Options options;
   private final Map<Hash, CompletableFuture<Asset>> assets = new HashMap<>();
@@ -48,6 +50,7 @@ final class Session implements AutoCloseable {
   Session(NetworkFile network, Options options, long namesFrom) {
     this.namesFrom = namesFrom;
     this.client = Client.open(network, options);
+    this.lookups = new Lookups(client, namesFrom, Session::failureOf);
     this.network = network;
     this.options = options;
   }
@@ -83,9 +86,11 @@ final class Session implements AutoCloseable {
   }
 
   CompletableFuture<Optional<Published>> lookUp(Name name, long minHeight) {
-    long height = Math.max(minHeight, namesFrom);
-    return client.agreed(
-        it -> TollProbe.unlessDenied(it.published(name, height)), Function.identity());
+    return lookups.lookUp(name, minHeight);
+  }
+
+  Lookups lookups() {
+    return lookups;
   }
 
   /** Whose an asset is, asked once. Its supply changes with each cut, and is not borne out. */

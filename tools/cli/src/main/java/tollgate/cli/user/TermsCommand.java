@@ -10,6 +10,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.user.ContractReport.Standing;
+import tollgate.client.RunningContract;
 import tollgate.codec.Hash;
 import tollgate.schema.Terms;
 
@@ -30,7 +31,7 @@ final class TermsCommand implements Action {
     Hash wanted = References.id(id);
     try (var _ = target) {
       RunningContract contract =
-          RunningContract.find(wanted, minHeight, target.session())
+          RunningContract.find(wanted, minHeight, target.session().lookups())
               .orElseThrow(
                   () ->
                       Failure.of(

@@ -10,6 +10,8 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.language.ServiceTerms;
+import tollgate.client.Review;
+import tollgate.client.RunningContract;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
@@ -32,7 +34,7 @@ record TermsReport(
               powers.addAll(Powers.overImports(it.intent().imports(), session));
             });
     powers.addAll(Powers.overImports(contract.addedImports(), session));
-    return new TermsReport(contract, Review.of(contract, session), powers, false);
+    return new TermsReport(contract, Review.of(contract, session.lookups()), powers, false);
   }
 
   TermsReport replaced() {

@@ -2,18 +2,17 @@ package tollgate.cli.user;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
+import tollgate.client.Lookups;
 import tollgate.client.Published;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
-import tollgate.schema.ErrorCode;
 
 /**
  * Tries a deployment out before it is sent, if it may meet a toll that no type shows: that of a
@@ -23,14 +22,6 @@ final class TollProbe {
   /** How the machine words an offer that is too low, under rules 4 and under rules 3. */
   private static final List<String> UNDERPAID =
       List.of("and the offer is", "higher toll", "was reserved");
-
-  private static final Set<ErrorCode> UNANSWERED =
-      Set.of(
-          ErrorCode.UNREACHABLE,
-          ErrorCode.NOT_READY,
-          ErrorCode.BUSY,
-          ErrorCode.INTERNAL,
-          ErrorCode.FALSE_ANSWER);
 
   private TollProbe() {}
 
@@ -62,24 +53,10 @@ final class TollProbe {
             session
                 .client()
                 .borneOut(
-                    validator -> unlessDenied(validator.dryRun(deployment)),
+                    validator -> Lookups.unlessDenied(validator.dryRun(deployment)),
                     answer -> answer.map(it -> it.effects().faults())))
         .map(it -> it.effects().faults())
         .orElse(List.of());
-  }
-
-  /**
-   * Empty if a validator denies the question, as it will the deployment. That skips the check, so
-   * it is an answer like any other, which others must bear out.
-   */
-  static <T> CompletableFuture<Optional<T>> unlessDenied(CompletableFuture<T> answer) {
-    return answer
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            thrown ->
-                UNANSWERED.contains(ApiException.problemOf(thrown).code())
-                    ? CompletableFuture.failedFuture(thrown)
-                    : CompletableFuture.completedFuture(Optional.empty()));
   }
 
   private static <T> T answerTo(CompletableFuture<T> question) {

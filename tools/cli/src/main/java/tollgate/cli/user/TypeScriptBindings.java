@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.compiler.Outline;
+import tollgate.schema.Json;
 
 /**
  * A service's outline as a TypeScript module. It is only data, from which the client's {@code
@@ -14,7 +15,7 @@ import tollgate.compiler.Outline;
 final class TypeScriptBindings {
   private TypeScriptBindings() {}
 
-  static String of(Hash program, Outline outline) {
+  static String of(Hash program, Outline outline, Object reviewed) {
     return """
       // Written by `tollgate bindings`. Pass it to `client.service`.
       import type { Bindings } from "@tollgate/client";
@@ -25,6 +26,7 @@ final class TypeScriptBindings {
         views: %s,
         cells: %s,
         tables: %s,
+        reviewed: %s,
       } as const satisfies Bindings;\
       """
         .formatted(
@@ -32,7 +34,8 @@ final class TypeScriptBindings {
             methods(outline, false),
             methods(outline, true),
             members(outline.cells().stream().map(it -> member(it.name(), type(it)))),
-            members(outline.tables().stream().map(TypeScriptBindings::table)));
+            members(outline.tables().stream().map(TypeScriptBindings::table)),
+            Json.toText(reviewed));
   }
 
   private static String methods(Outline outline, boolean areViews) {

@@ -20,6 +20,8 @@ import tollgate.cli.ReceiptText;
 import tollgate.cli.language.SourceFile;
 import tollgate.client.Draft;
 import tollgate.client.Published;
+import tollgate.client.Review;
+import tollgate.client.RunningContract;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
@@ -116,7 +118,7 @@ final class UpgradeCommand implements Action {
   private static void requireTrueSource(VerifiedProgram next, Published service, Session session) {
     RunningContract posted =
         new RunningContract(next.hash(), next, List.of(), Optional.empty(), service.terms());
-    if (Review.of(posted, session).source().equals(Optional.of(SourceCheck.DIFFERS))) {
+    if (Review.of(posted, session.lookups()).source().equals(Optional.of(SourceCheck.DIFFERS))) {
       throw Failure.of(
           "false-source",
           "callers could not check this source against the services that it imports, so nothing"

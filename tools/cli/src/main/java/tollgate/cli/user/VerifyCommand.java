@@ -117,6 +117,18 @@ final class VerifyCommand implements Action {
         && values.equals(ofArguments(saved, "value"));
   }
 
+  /** The API gives a call's names as its signer's claim, which the receipt may bear out. */
+  private static boolean onlyClaimsNames(JsonValue saved, JsonValue proved) {
+    List<Set<String>> fields =
+        saved.find("arguments").map(all -> all.list(it -> it.fields().keySet())).orElse(List.of());
+    return proved.find("call").isPresent()
+        && !fields.isEmpty()
+        && fields.stream()
+            .allMatch(
+                it -> it.contains("claimedName") && Set.of("claimedName", "value").containsAll(it))
+        && ofArguments(saved, "value").equals(ofArguments(proved, "value"));
+  }
+
   private static List<String> ofArguments(JsonValue json, String field) {
     return json.find("arguments")
         .map(all -> all.list(it -> it.find(field).map(Json::toText).orElse("")))
@@ -140,6 +152,11 @@ final class VerifyCommand implements Action {
       if (onlyAddsNames(saved, proved)) {
         checked.remove("arguments");
         uncovered.add("arguments");
+      } else if (onlyClaimsNames(saved, proved)) {
+        checked.remove("arguments");
+        if (!ofArguments(saved, "claimedName").equals(ofArguments(proved, "name"))) {
+          uncovered.add("arguments");
+        }
       }
     }
     for (String name : checked) {

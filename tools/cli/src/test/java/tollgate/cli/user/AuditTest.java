@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -15,17 +16,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
+import tollgate.client.Fate;
 import tollgate.client.Published;
+import tollgate.client.ServiceMethod;
 import tollgate.codec.Hash;
 import tollgate.kernel.ProgramCodec;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Name;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 
@@ -281,6 +284,79 @@ class AuditTest {
         assertThat(desk.run(step + " --json").errorCode()).as(step).isEqualTo("false-source");
       }
       passes(call + " --allow-faults");
+      assertLibraryWithholds(file, "false-source");
+      assertThat(passes("name dev:0 " + label + " --json")).containsPattern("\"running\": ?\\[ ?]");
+    }
+  }
+
+  /** It sends a saved call only if it is told to allow faults, and then reports the receipt. */
+  private static void assertLibraryWithholds(String file, String code) throws IOException {
+    Deployment call = DeploymentFile.read(folder.resolve(file));
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Draft draft =
+          ServiceMethod.find(client, call.intent().imports().getFirst(), "keep")
+              .join()
+              .draft(call.intent().domain())
+              .signedBy(DevelopmentPurses.key(0))
+              .argument("money", 5);
+      assertThatThrownBy(draft::build).hasMessageStartingWith(code);
+      assertThat(client.submit(call).join().fate())
+          .isInstanceOfSatisfying(
+              Fate.Unknown.class, it -> assertThat(it.lastProblem().reason()).isEqualTo(code));
+      assertThat(client.receipt(call.id(), 0)).failsWithin(Duration.ofMinutes(1));
+
+      assertThat(client.submitAllowingFaults(call, List.of()).join().fate())
+          .isInstanceOf(Fate.Final.class);
+      desk.awaitLaggards();
+      assertThat(client.submit(call).join().fate()).isInstanceOf(Fate.Final.class);
+    }
+  }
+
+  @Test
+  void aLibraryThatHasPaidAServiceStopsOnceAnUpgradeBringsAFlaw() throws IOException {
+    Files.writeString(
+        folder.resolve("booth.rho"),
+        """
+        purse owner
+        service "booth" ends never {
+          method buy(pay: Stack) { emit("sold"); deposit(pay.split(5) else (), owner) }
+        }""");
+    String stall =
+        """
+        purse owner
+        %s
+        service "stall" ends never to owner upgradable by owner after 0 {
+          method keep(money: Stack) { deposit(money, owner) }
+          method sweep() { deposit(collect(), owner) }
+          %s
+        }""";
+    Files.writeString(folder.resolve("stall.rho"), stall.formatted("", ""));
+    Files.writeString(
+        folder.resolve("stall2.rho"),
+        stall.formatted("import service booth", "method pass(pay: Stack) { booth.buy(pay) }"));
+    passes("deploy booth.rho --allow-faults");
+    passes("deploy stall.rho");
+    desk.awaitLaggards();
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "stall");
+      Draft draft =
+          ServiceMethod.find(client, name, "keep")
+              .join()
+              .draft(client.network().domain())
+              .signedBy(DevelopmentPurses.key(1))
+              .argument("money", 5);
+      assertThat(client.submit(draft.build()).join().fate()).isInstanceOf(Fate.Final.class);
+
+      passes("upgrade dev:0 stall stall2.rho");
+      long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      Fate fate;
+      do {
+        fate = client.submit(draft.build()).join().fate();
+      } while (fate instanceof Fate.Final && System.nanoTime() < deadline);
+      assertThat(fate)
+          .isInstanceOfSatisfying(
+              Fate.Unknown.class,
+              it -> assertThat(it.lastProblem().reason()).isEqualTo("stack-misuse"));
     }
   }
 
@@ -339,9 +415,6 @@ class AuditTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stack-in-a-map-refused-as-bytes.md",
-      withExceptions = AssertionError.class)
   void aStackInAMapBesideACallersNumberIsNoFlaw() throws IOException {
     Files.writeString(
         folder.resolve("map.rho"),
@@ -374,6 +447,24 @@ class AuditTest {
         .singleElement()
         .asString()
         .contains("\"range\"", "carries no source");
+  }
+
+  @Test
+  void nothingIsPaidIntoAnOldPurseThatTakesAnyPins() throws IOException {
+    Files.writeString(
+        folder.resolve("chime.rho"), "new chime in { publish chime | contract chime() = { Nil } }");
+    Files.writeString(folder.resolve("strike.rho"), "import chime from \"chime.rho\" chime!()");
+    Files.writeString(folder.resolve("idle.rho"), "emit(1)");
+    for (String program : List.of("chime", "strike", "idle")) {
+      passes("deploy " + program + ".rho");
+      desk.awaitLaggards();
+    }
+    passes("purse new strike.json --owner dev:0 --only-program strike.rho --made-earlier");
+    passes("purse new idle.json --owner dev:0 --only-program idle.rho");
+
+    assertThat(desk.run("transfer 5 --to strike.json --json").errorCode())
+        .isEqualTo("unbound-import");
+    passes("transfer 5 --to idle.json");
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.codec.Bytes;
@@ -51,9 +50,6 @@ class FlawedCalleeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/libraries-pay-a-flawed-contract.md",
-      withExceptions = AssertionError.class)
   void soNoPaymentToItIsSigned() {
     Hash pin = Hash.ofText("the shop's deployment");
     Published running =

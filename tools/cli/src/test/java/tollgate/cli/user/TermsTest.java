@@ -98,7 +98,8 @@ class TermsTest {
   void aFalseSourceIsToldToReadersAndCallers() throws IOException {
     VerifiedProgram real = Prover.prove(SHOP.formatted("fake", "emit(n)")).orThrow().program();
     byte[] forged = ProgramCodec.encode(real.program().withSource(SHOP.formatted("fake", "Nil")));
-    BuiltProgram built = new BuiltProgram((VerifiedProgram) Checker.check(forged), List.of(), null);
+    BuiltProgram built =
+        new BuiltProgram((VerifiedProgram) Checker.check(forged), List.of(), Map.of(), null);
     Files.writeString(folder.resolve("fake.json"), Json.toText(built.toJson()));
     deploy("fake.json");
 

@@ -187,6 +187,18 @@ class TrailTest {
 
         Receipt end = Session.receiptOf(misnamed, client.submit(misnamed).join().fate()).receipt();
         assertThat(end.refusal()).isInstanceOf(Refusal.TypeConflict.class);
+        JsonValue served =
+            client
+                .read(
+                    it ->
+                        it.json(
+                            tollgate.client.http.Call.get(
+                                "/v1/deployments/"
+                                    + end.id()
+                                    + "/intent?minHeight="
+                                    + end.height())))
+                .join();
+        assertThat(served.get("arguments").list(it -> it.find("name"))).allMatch(Optional::isEmpty);
 
         assertThat(desk.run("receipt " + end.id()).out())
             .contains("#1 = 1", "#2 = \"dry\"")

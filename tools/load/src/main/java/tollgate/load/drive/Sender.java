@@ -132,9 +132,10 @@ final class Sender {
         Hash id = next.deployment().id();
         timeline.sleepUntil(planned.atMs());
         long sentAtMs = timeline.nowMs();
+        // It calls only what this load deploys, so there is no stranger's code to review.
         clients
             .of(planned)
-            .submit(next.deployment(), routes.of(planned.user(), planned.region()))
+            .submitAllowingFaults(next.deployment(), routes.of(planned.user(), planned.region()))
             .thenAccept(
                 result -> ended.add(new Ended(id, planned, sentAtMs, timeline.nowMs(), result)));
         sent++;

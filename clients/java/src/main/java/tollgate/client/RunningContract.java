@@ -1,13 +1,11 @@
-package tollgate.cli.user;
+package tollgate.client;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
-import tollgate.client.ApiException;
-import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
@@ -16,8 +14,6 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
-import tollgate.schema.ErrorCode;
-import tollgate.schema.Problem;
 import tollgate.schema.Terms;
 
 /**
@@ -27,32 +23,33 @@ import tollgate.schema.Terms;
  * @param terms absent if it began before rules 6, or has ended
  * @param replaced for a service's new code, the terms that the service was deployed with
  */
-record RunningContract(
+public record RunningContract(
     Hash id,
     VerifiedProgram program,
     List<Hash> signers,
     Optional<Terms> terms,
     Optional<Terms> replaced) {
-  RunningContract(Terms terms) {
+  public RunningContract(Terms terms) {
     this(terms.id(), terms.program(), terms.signers(), Optional.of(terms));
   }
 
-  RunningContract(Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
+  public RunningContract(
+      Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
     this(id, program, signers, terms, Optional.empty());
   }
 
   /** The terms that give its arguments and its imports. */
-  Optional<Terms> bindings() {
+  public Optional<Terms> bindings() {
     return terms.or(this::replaced);
   }
 
   /** In the order of its header, or none if its terms are not known. */
-  List<Import> imports() {
+  public List<Import> imports() {
     return bindings().map(it -> Import.allOf(it.intent(), program.program())).orElse(List.of());
   }
 
   /** Those of them that came with an upgrade. */
-  List<Import> addedImports() {
+  public List<Import> addedImports() {
     int first = bindings().map(it -> it.intent().imports().size()).orElse(0);
     return imports().stream().skip(first).toList();
   }
@@ -61,39 +58,48 @@ record RunningContract(
    * All the code that can answer a name, each empty if it cannot be had. A service's upgrade
    * replaces its code, where a plain one leaves the first version running.
    */
-  static List<Optional<RunningContract>> answering(Published name, Session session) {
+  static List<Optional<RunningContract>> answering(
+      Published name, Collection<Published> beside, Lookups network) {
     List<Optional<RunningContract>> versions = new ArrayList<>();
     if (name.upgrade().isEmpty() || name.upgradable().isEmpty()) {
       versions.add(behind(name));
     }
-    name.upgrade().ifPresent(id -> versions.add(upgradeOf(name, id, session)));
-    upgradesBeside(name, session).forEach(id -> versions.add(find(id, 0, session)));
+    name.upgrade().ifPresent(id -> versions.add(upgradeOf(name, id, network)));
+    beside.stream()
+        .flatMap(it -> it.upgrade().stream())
+        .filter(id -> !name.upgrade().equals(Optional.of(id)))
+        .distinct()
+        .forEach(id -> versions.add(find(id, 0, network)));
     return versions;
   }
 
-  /** Those of a plain program's other names, which may share its state and its money. */
-  private static List<Hash> upgradesBeside(Published name, Session session) {
+  /**
+   * A plain program's upgradable names, if it has several. They may share its state and its money.
+   */
+  static Map<Name, Published> upgradableBeside(Published name, Lookups network) {
     Terms terms = name.terms().orElse(null);
     List<Header.Publication> all =
         terms == null ? List.of() : terms.program().program().header().publications();
     if (terms == null || all.size() < 2) {
-      return List.of();
+      return Map.of();
     }
     List<Name> names = Call.of(terms.intent(), terms.program()).orThrow().names();
-    return IntStream.range(0, all.size())
-        .filter(i -> all.get(i).type().isUpgradable())
-        .mapToObj(i -> session.ifPublished(names.get(names.size() - all.size() + i), 0))
-        .flatMap(Optional::stream)
-        .filter(it -> it.deployment().equals(name.deployment()))
-        .flatMap(it -> it.upgrade().stream())
-        .filter(id -> !name.upgrade().equals(Optional.of(id)))
-        .distinct()
-        .toList();
+    Map<Name, Published> found = new LinkedHashMap<>();
+    for (int i = 0; i < all.size(); i++) {
+      Name other = names.get(names.size() - all.size() + i);
+      if (all.get(i).type().isUpgradable()) {
+        network
+            .ifPublished(other)
+            .filter(it -> it.deployment().equals(name.deployment()))
+            .ifPresent(it -> found.put(other, it));
+      }
+    }
+    return found;
   }
 
   /** What a call to a name can reach next, by any of that code. */
-  static List<Import> importsBehind(Published name, Session session) {
-    return answering(name, session).stream()
+  public static List<Import> importsBehind(Published name, Lookups network) {
+    return answering(name, upgradableBeside(name, network).values(), network).stream()
         .flatMap(Optional::stream)
         .flatMap(it -> it.imports().stream())
         .distinct()
@@ -101,20 +107,21 @@ record RunningContract(
   }
 
   /** The code that now answers a name, which that deployment brought. */
-  static Optional<RunningContract> upgradeOf(Published name, Hash id, Session session) {
+  public static Optional<RunningContract> upgradeOf(Published name, Hash id, Lookups network) {
     return name.upgradable().isEmpty()
-        ? find(id, 0, session)
+        ? find(id, 0, network)
         : name.running()
             .map(it -> new RunningContract(id, it, List.of(), Optional.empty(), name.terms()));
   }
 
   /** The code whose notice is running, unless that has just been withdrawn. */
-  static Optional<RunningContract> postedFor(Published name, Session session) {
+  public static Optional<RunningContract> postedFor(Published name, Lookups network) {
     return name.upgradable()
         .flatMap(Published.Upgradable::posted)
         .flatMap(
             posted ->
-                ifKept(session.client().program(posted.program()))
+                network
+                    .ifKept(network.client().program(posted.program()))
                     .map(
                         it ->
                             new RunningContract(
@@ -125,7 +132,7 @@ record RunningContract(
                                 name.terms())));
   }
 
-  static Optional<RunningContract> behind(Published name) {
+  public static Optional<RunningContract> behind(Published name) {
     return name.program()
         .map(
             program ->
@@ -133,28 +140,17 @@ record RunningContract(
   }
 
   /** With no terms, its receipt tells its program. */
-  static Optional<RunningContract> find(Hash id, long minHeight, Session session) {
-    return ifKept(session.client().terms(id, minHeight))
+  public static Optional<RunningContract> find(Hash id, long minHeight, Lookups network) {
+    return network
+        .ifKept(network.client().terms(id, minHeight))
         .map(RunningContract::new)
         .or(
             () ->
-                ifKept(session.client().receipt(id, 0))
+                network
+                    .ifKept(network.client().receipt(id, 0))
                     .map(CertifiedReceipt::receipt)
                     .filter(it -> it.refusal() == null && it.status() != Receipt.Status.FOLLOW_UP)
-                    .flatMap(it -> ifKept(session.client().program(it.program())))
+                    .flatMap(it -> network.ifKept(network.client().program(it.program())))
                     .map(program -> new RunningContract(id, program, List.of(), Optional.empty())));
-  }
-
-  static <T> Optional<T> ifKept(CompletableFuture<T> answer) {
-    try {
-      return Optional.of(answer.join());
-    } catch (CompletionException e) {
-      Problem problem = ApiException.problemOf(e);
-      if (List.of(ErrorCode.UNKNOWN, ErrorCode.PRUNED, ErrorCode.NO_SUCH_PATH)
-          .contains(problem.code())) {
-        return Optional.empty();
-      }
-      throw Session.failureOf(problem);
-    }
   }
 }

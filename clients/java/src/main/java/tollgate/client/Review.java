@@ -1,4 +1,4 @@
-package tollgate.cli.user;
+package tollgate.client;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
@@ -32,34 +31,32 @@ import tollgate.schema.Terms;
  * @param flaw why {@code deploy} would refuse it
  * @param isCertain false if that flaw depends on imports whose programs are not known
  */
-record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain) {
+public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain) {
   /** A stranger chose the text, and may have made it slow to prove. */
   private static final long SECONDS_MAX = 20;
 
-  static final String NO_SOURCE = "it was deployed with no source";
+  public static final String NO_SOURCE = "it was deployed with no source";
   private static final String FALSE_SOURCE =
       "its source does not prove to the code that runs, so do not rely on it. It is false, or was built by another release or against other contracts";
-  private static final String ADVICE = "To go on all the same, add --allow-faults.";
+  static final String ADVICE = "To go on all the same, add --allow-faults.";
 
   private static final List<String> VAGUE_LAST = List.of("false-source", Unproved.UNCHECKED);
 
   private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty(), false);
 
-  static Review of(RunningContract contract, Session session) {
-    return CompletableFuture.supplyAsync(
-            () -> check(contract, session), Thread.ofPlatform().daemon()::start)
+  public static Review of(RunningContract contract, Lookups network) {
+    return CompletableFuture.supplyAsync(() -> check(contract, network), Callbacks::run)
         .orTimeout(SECONDS_MAX, TimeUnit.SECONDS)
         .exceptionally(_ -> UNFINISHED)
         .join();
   }
 
-  static List<Review> ofWhatRuns(Published name, Session session) {
-    return RunningContract.answering(name, session).stream()
-        .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
-        .toList();
+  /** Empty stands for code that could not be had. */
+  static Review of(Optional<RunningContract> contract, Lookups network) {
+    return contract.map(it -> of(it, network)).orElse(UNFINISHED);
   }
 
-  List<String> warnings() {
+  public List<String> warnings() {
     List<String> warnings = new ArrayList<>();
     if (source.equals(Optional.of(SourceCheck.ABSENT))) {
       warnings.add(NO_SOURCE);
@@ -69,7 +66,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   }
 
   /** Each check that failed or could not be made. Plain code needs no source to be checked. */
-  List<Unproved> objections() {
+  public List<Unproved> objections() {
     String verdict =
         isCertain ? "this release would" : "its imports are not known, and this release may";
     return Stream.concat(
@@ -81,7 +78,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
         .toList();
   }
 
-  Optional<Unproved> ofSource() {
+  public Optional<Unproved> ofSource() {
     return switch (source.orElse(null)) {
       case null -> Optional.of(Unproved.unchecked("its code and its source could not be checked"));
       case DIFFERS -> Optional.of(new Unproved("false-source", FALSE_SOURCE, 0, 0, ADVICE));
@@ -89,11 +86,15 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     };
   }
 
-  static String refusal(String opening, Unproved why) {
-    return "%s refuse it as %s: %s".formatted(opening, why.code(), Flaws.placed(why));
+  public static String refusal(String opening, Unproved why) {
+    return "%s refuse it as %s: %s".formatted(opening, why.code(), placed(why));
   }
 
-  Object toJson(boolean isReplaced) {
+  public static String placed(Unproved why) {
+    return (why.line() == 0 ? "" : "in line " + why.line() + ", ") + why.message();
+  }
+
+  public Object toJson(boolean isReplaced) {
     return Json.object(
         "source",
             source
@@ -113,32 +114,62 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
                         isCertain)));
   }
 
-  private static Review check(RunningContract contract, Session session) {
+  private static Review check(RunningContract contract, Lookups network) {
     VerifiedProgram program = contract.program();
     List<Import> pinned = contract.imports();
     List<Hash> pins = pinned.stream().map(Import::pin).toList();
-    List<Header.Import> imports = program.program().header().imports();
-    Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
     Map<Integer, VerifiedProgram> imported = new LinkedHashMap<>();
     for (int i = 0; i < pins.size(); i++) {
       int index = i;
-      RunningContract.find(pins.get(i), 0, session)
+      RunningContract.find(pins.get(i), 0, network)
           .ifPresent(it -> imported.put(index, it.program()));
     }
     if (program.program().direct() != null) {
       // A service may have been written for what its imports' upgrades have added.
-      imported.putAll(PinnedImports.of(pinned, Map.of(), session).programs());
+      imported.putAll(PinnedImports.of(pinned, Map.of(), network).programs());
     }
-    imported.forEach((index, code) -> callees.put(imports.get(index).name(), code));
-    Optional<SourceCheck> source =
-        Optional.of(sourceOf(contract, callees, session))
-            // With no terms, the labels of its imports have not been compared.
-            .filter(it -> it != SourceCheck.MATCHES || pinned.size() == imports.size());
-    Optional<Unproved> flaw =
-        contract
+    // All that the review of its code can depend on. Arguments may end its imports' labels.
+    String code =
+        List.of(
+                program.hash(),
+                contract.replaced().isPresent(),
+                imported.entrySet().stream()
+                    .map(it -> it.getKey() + ":" + it.getValue().hash())
+                    .toList(),
+                pinned.isEmpty() ? "" : contract.bindings().orElseThrow().id())
+            .toString();
+    Review review = network.ofCode(code, () -> ofCode(contract, imported, network));
+    return review.isCertain()
+        ? review
+        : contract
             .terms()
-            .map(terms -> flawOf(terms, imported, pins, session))
-            .orElseGet(() -> Inspection.objectionToBuilt(program, imported));
+            .flatMap(terms -> flawOf(terms, pins, network))
+            .map(flaw -> new Review(review.source(), Optional.of(flaw), true))
+            .orElse(review);
+  }
+
+  private static Review ofCode(
+      RunningContract contract, Map<Integer, VerifiedProgram> imported, Lookups network) {
+    VerifiedProgram program = contract.program();
+    List<Header.Import> imports = program.program().header().imports();
+    Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
+    imported.forEach((index, code) -> callees.put(imports.get(index).name(), code));
+    Review review = ofCode(program, imported, _ -> sourceOf(contract, callees, network));
+    // With no terms, the labels of its imports have not been compared.
+    boolean isBound = contract.imports().size() == imports.size();
+    return new Review(
+        review.source().filter(it -> it != SourceCheck.MATCHES || isBound),
+        review.flaw(),
+        review.isCertain());
+  }
+
+  /** The part that holds wherever a program runs with imports of that code, by index. */
+  public static Review ofCode(
+      VerifiedProgram program,
+      Map<Integer, VerifiedProgram> imported,
+      Function<VerifiedProgram, SourceCheck> sourceOf) {
+    Optional<SourceCheck> source = Optional.of(sourceOf.apply(program));
+    Optional<Unproved> flaw = Inspection.objectionToBuilt(program, imported);
     return flaw.isPresent()
         ? new Review(source, flaw, true)
         : new Review(
@@ -148,14 +179,14 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   }
 
   private static SourceCheck sourceOf(
-      RunningContract contract, Map<String, VerifiedProgram> callees, Session session) {
+      RunningContract contract, Map<String, VerifiedProgram> callees, Lookups network) {
     Imports ledger =
         Imports.NONE
             .withPublishers(spec -> Optional.ofNullable(callees.get(spec.name())))
             .withRegistry(
                 uri ->
-                    Session.await(
-                        session.client().borneOut(it -> it.registered(uri), Function.identity())));
+                    network.await(
+                        network.client().borneOut(it -> it.registered(uri), Function.identity())));
     Predicate<ImportSpec> isBound =
         spec -> contract.bindings().stream().allMatch(it -> binds(contract, it, spec));
     return contract.replaced().isPresent()
@@ -173,10 +204,12 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   }
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */
-  private static Optional<Unproved> flawOf(
-      Terms terms, Map<Integer, VerifiedProgram> imported, List<Hash> pins, Session session) {
+  private static Optional<Unproved> flawOf(Terms terms, List<Hash> pins, Lookups network) {
     Call call = Call.of(terms.intent(), terms.program()).orThrow();
-    return Inspection.objection(
-        call.instance(), imported, pins, session::supply, terms.intent().window().fromMs());
+    return Inspection.objectionToPins(call.program(), pins)
+        .or(
+            () ->
+                Inspection.objectionToArguments(
+                    call.instance(), network::supply, terms.intent().window().fromMs()));
   }
 }

@@ -1,0 +1,225 @@
+// This package has no prover, so it pays only contracts that the command has reviewed. See
+// journal/one-review.md.
+import type { Client, Fate } from "./client.js";
+import { type Hash, MalformedError } from "./codec.js";
+import { checkConditions } from "./conditions.js";
+import type { Deployment, Import, Name } from "./deployment.js";
+import type { Json } from "./json.js";
+import { ApiError } from "./problem.js";
+import { isFinal } from "./receipt.js";
+import { sleep } from "./sleep.js";
+import { readTerms, type Terms } from "./terms.js";
+import { TimeArguments } from "./time-arguments.js";
+
+const NAMES_MAX = 1 << 16;
+/** So long stands a refusal, or a verdict on code that can be replaced with no notice. */
+const BRIEF_MS = 1000;
+const POLL_MS = 250;
+const UNCHECKED = "unchecked-code";
+
+/** A name as it stands. */
+export interface Standing {
+  readonly terms: Terms;
+  /** For a service that can be upgraded. */
+  readonly noticeMs: number | undefined;
+  readonly postedDueMs: number | undefined;
+}
+
+export function readStanding(json: Json): Standing {
+  const upgradable = json.find("upgradable");
+  return {
+    terms: readTerms(json, json.get("deployment").hash()),
+    noticeMs: upgradable?.get("noticeMs").nat(),
+    postedDueMs: upgradable?.find("posted")?.get("dueMs").nat(),
+  };
+}
+
+/** Until when all that a name reaches is known to pass, or else why it is not. */
+type Verdict = number | ApiError;
+
+interface Kept {
+  readonly verdict: Promise<Verdict>;
+  untilMs: number;
+  hasPassed: boolean;
+}
+
+/** One client's verdicts on the contracts that it calls. Each stands until their code can change. */
+export class Reviews {
+  readonly #seen = new WeakSet<Json>();
+  /** By a program's hash, the terms on which it passes. */
+  readonly #code = new Map<Hash, Map<string, Json>>();
+  /** By a name and its pin, lists of it and all that it reaches, as they stood when it passed. */
+  readonly #running = new Map<string, Map<string, Json>>();
+  readonly #kept = new Map<string, Kept>();
+
+  constructor(
+    private readonly client: Pick<Client, "receipt">,
+    private readonly lookUp: (name: Name, minHeight: number) => Promise<Standing>,
+    private readonly patienceMs: number,
+  ) {}
+
+  /** Takes what the command has written as `reviewed`. */
+  add(reviewed: Json | undefined): void {
+    if (reviewed === undefined || this.#seen.has(reviewed)) return;
+    for (const code of reviewed.get("code").list())
+      file(this.#code, code.get("program").hash(), code);
+    for (const all of reviewed.get("running").list())
+      for (const first of all.list().slice(0, 1)) file(this.#running, keyOf(importIn(first)), all);
+    this.#seen.add(reviewed);
+    for (const [key, kept] of this.#kept) if (!kept.hasPassed) this.#kept.delete(key);
+  }
+
+  /** Whether it may be sent with no further question. */
+  passes({ intent }: Deployment): boolean {
+    const nowMs = Date.now();
+    // Past its window, it is only being asked after.
+    return (
+      nowMs > intent.untilMs ||
+      intent.imports.every((wanted) => {
+        const kept = this.#kept.get(keyOf(wanted));
+        return kept?.hasPassed === true && nowMs <= kept.untilMs;
+      })
+    );
+  }
+
+  /** Absent if it may be sent. */
+  async fateOf(deployment: Deployment): Promise<Fate | undefined> {
+    const verdicts = await Promise.all(deployment.intent.imports.map((it) => this.#verdictOn(it)));
+    const problem = verdicts.find((it) => it instanceof ApiError);
+    if (problem === undefined) return undefined;
+    // A copy may have been sent before, or by another.
+    const receipt = await this.client.receipt(deployment.id).catch(() => undefined);
+    return receipt && isFinal(receipt) ? { kind: "final", receipt } : { kind: "unknown", problem };
+  }
+
+  #verdictOn(wanted: Import): Promise<Verdict> {
+    const key = keyOf(wanted);
+    const known = this.#kept.get(key);
+    if (known && Date.now() <= known.untilMs) return known.verdict;
+    const verdict = this.#review(wanted)
+      .catch((thrown: unknown) => ApiError.of(thrown, "a validator"))
+      .then((found) => {
+        kept.hasPassed = typeof found === "number";
+        kept.untilMs = Math.max(typeof found === "number" ? found : 0, Date.now() + BRIEF_MS);
+        return found;
+      });
+    const kept: Kept = { verdict, untilMs: Infinity, hasPassed: false };
+    if (this.#kept.size >= NAMES_MAX) this.#kept.clear();
+    this.#kept.set(key, kept);
+    return verdict;
+  }
+
+  async #review(wanted: Import): Promise<Verdict> {
+    const askedMs = Date.now();
+    let height = 0;
+    let found = await this.#ifPublished(wanted, height);
+    // It may be on its way. Once it has run, a name that it lacks has gone, and takes no money.
+    while (found === undefined && height === 0) {
+      height = (await this.client.receipt(wanted.pin).catch(() => undefined))?.height ?? 0;
+      if (height === 0 && Date.now() > askedMs + this.patienceMs / 2)
+        return refusal(wanted, "the deployment that it pins is not published");
+      if (height === 0) await sleep(POLL_MS);
+      found = await this.#ifPublished(wanted, height);
+    }
+    return found ? this.#judge(wanted, found, askedMs) : 0;
+  }
+
+  async #judge(wanted: Import, found: Standing, askedMs: number): Promise<Verdict> {
+    for (const all of this.#running.get(keyOf(wanted))?.values() ?? []) {
+      const untilMs = await this.#standsAsReviewed(all.list(), found, askedMs);
+      if (untilMs !== undefined) return untilMs;
+    }
+    const { terms } = found;
+    let verdict: Verdict = refusal(wanted, "no review of the code that it runs is at hand");
+    const known = terms.upgrade === undefined ? this.#code.get(terms.program) : undefined;
+    for (const code of known?.values() ?? []) {
+      if (!fits(code, terms)) continue;
+      verdict = await this.#judgeImports(code, wanted, found, askedMs);
+      if (typeof verdict === "number") break;
+    }
+    return verdict;
+  }
+
+  async #standsAsReviewed(all: Json[], first: Standing, askedMs: number) {
+    let untilMs = Infinity;
+    for (const [i, then] of all.entries()) {
+      const now = i === 0 ? first : await this.#ifPublished(importIn(then), 0);
+      if (now === undefined) continue;
+      if (now.terms.upgrade !== then.find("upgrade")?.hash()) return undefined;
+      untilMs = Math.min(untilMs, standsUntilMs(now, then, askedMs));
+    }
+    return untilMs;
+  }
+
+  /** A pin is older than whoever pins it, so this ends. What is missing has gone. */
+  async #judgeImports(code: Json, name: Import, found: Standing, askedMs: number) {
+    let untilMs = standsUntilMs(found, code, askedMs);
+    const assumed = code.get("imports").list();
+    for (const [i, wanted] of found.terms.intent?.imports.entries() ?? []) {
+      const callee = await this.#ifPublished(wanted, 0);
+      if (callee === undefined) continue;
+      const { program, upgrade } = callee.terms;
+      if (upgrade !== undefined || program !== assumed[i]?.get("program").hash())
+        return refusal(name, "it was reviewed with other code for its imports");
+      const verdict: Verdict = await this.#judge(wanted, callee, askedMs);
+      if (verdict instanceof ApiError) return verdict;
+      untilMs = Math.min(untilMs, verdict);
+    }
+    return untilMs;
+  }
+
+  async #ifPublished(wanted: Import, minHeight: number): Promise<Standing | undefined> {
+    const found = await this.lookUp(wanted, minHeight).catch((thrown: unknown) => {
+      if (thrown instanceof ApiError && thrown.code === "unknown") return undefined;
+      throw thrown;
+    });
+    return found?.terms.deployment === wanted.pin.toLowerCase() ? found : undefined;
+  }
+}
+
+/** Whether it was deployed with arguments and imports for which its program has been checked. */
+function fits(code: Json, { intent, arguments: values }: Terms): boolean {
+  if (intent === undefined || values === undefined) return false;
+  const imports = new Map<string, Import>();
+  for (const [i, written] of code.get("imports").list().entries()) {
+    const suffix = values[written.find("suffix")?.text() ?? ""];
+    const label = written.get("label").text() + (typeof suffix === "string" ? suffix : "");
+    const pinned = intent.imports[i];
+    if (pinned?.label !== label) return false;
+    imports.set(written.get("name").text(), pinned);
+  }
+  try {
+    new TimeArguments(code.get("times")).check(values, intent.fromMs);
+    checkConditions(code.get("conditions"), intent, new Map(Object.entries(values)), imports);
+    return true;
+  } catch (thrown) {
+    if (thrown instanceof MalformedError) return false;
+    throw thrown;
+  }
+}
+
+function standsUntilMs(now: Standing, reviewed: Json, askedMs: number): number {
+  const noticeMs = reviewed.get("needsNoNotice").bool() ? 0 : (now.noticeMs ?? Infinity);
+  return Math.min(askedMs + noticeMs, now.postedDueMs ?? Infinity);
+}
+
+function refusal({ label }: Name, why: string): ApiError {
+  return new ApiError(
+    "not-admitted",
+    `it was not sent, since it can reach ${JSON.stringify(label)}, and ${why}. Give client.relyOn what \`tollgate name PUBLISHER LABEL --json\` prints, or the contract's built file. To send it unchecked, set allowFaults`,
+    UNCHECKED,
+  );
+}
+
+function file(shelf: Map<string, Map<string, Json>>, key: string, entry: Json): void {
+  shelf.set(key, (shelf.get(key) ?? new Map<string, Json>()).set(JSON.stringify(entry), entry));
+}
+
+function importIn(json: Json): Import {
+  const [publisher, pin] = [json.get("publisher").hash(), json.get("pin").hash()];
+  return { publisher, label: json.get("label").text(), pin };
+}
+
+function keyOf({ publisher, label, pin }: Import): string {
+  return (pin + publisher).toLowerCase() + label;
+}

@@ -1,0 +1,71 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Client, type Deployment, type Fate, Program, Purse, SigningKey } from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import { until } from "./waiting.js";
+
+const net = await Devnet.start();
+after(() => net.stop());
+const owner = SigningKey.development(0);
+const signers = [SigningKey.development(1)] as const;
+const nameOf = (label: string) => ({ publisher: Purse.of(owner).address, label });
+const shop = (label: string, otherwise: string, imports = "", more = "") => `purse owner
+  ${imports}
+  service "${label}" ends never to owner upgradable by owner after 0 {
+    cell sold: Nat
+    method buy(pay: Stack) { sold += 1; deposit(pay.split(100) else ${otherwise}, owner) }
+    method sweep() { deposit(collect(), owner) }
+    ${more}
+  }`;
+
+async function run(...words: string[]): Promise<void> {
+  await net.reach((JSON.parse(await net.run(...words, "--json")) as { height: number }).height);
+}
+
+async function purchase(client: Client, label: string, allowFaults = false): Promise<Deployment> {
+  const buy = await client.method(nameOf(label), "buy");
+  return buy.call(net.network, { signers, arguments: { pay: 100n }, allowFaults });
+}
+
+const gistOf = (fate: Fate) => ("problem" in fate ? fate.problem.reason : fate.kind);
+const pay = async (client: Client, label: string, allowFaults = false) =>
+  gistOf(await client.submit(await purchase(client, label, allowFaults)));
+const reviewOf = (label: string) => net.run("name", "dev:0", label, "--json");
+
+test("a flawed contract is not paid, whatever the command has written of it", async () => {
+  const file = net.write("flawed.rho", shop("flawed", "()"));
+  await net.run("build", file, "--allow-faults", "--out", "careless.json");
+  await run("deploy", "careless.json", "--allow-faults");
+  await net.run("build", "careless.json", "--out", "flawed.json");
+  const client = new Client(net.network);
+  client.relyOn(net.read("flawed.json"));
+  client.relyOn(await reviewOf("flawed"));
+
+  const call = await purchase(client, "flawed");
+  assert.equal(gistOf(await client.submit(call)), "unchecked-code");
+  await assert.rejects(client.receipt(call.id), { code: "unknown" });
+
+  await net.submit(call.allowingFaults());
+  assert.equal(gistOf(await client.submit(call)), "final", "one that has run is reported");
+  assert.equal(await pay(client, "flawed", true), "final");
+});
+
+test("a review holds until an upgrade, and the next passes only sound code", async () => {
+  await net.build("stall", net.write("stall.rho", shop("stall", 'abort "no"')));
+  await net.deploy(Program.parse(net.read("stall.json")), { signers: [owner] });
+  const client = new Client(net.network);
+  assert.equal(await pay(client, "stall"), "unchecked-code");
+  client.relyOn(net.read("stall.json"));
+  assert.equal(await pay(client, "stall"), "final");
+
+  const passOn = "method pass(pay: Stack) { flawed.buy(pay) }";
+  for (const [source, expected] of [
+    [shop("stall", 'abort "na"'), "final"],
+    [shop("stall", 'abort "no"', "import service flawed", passOn), "unchecked-code"],
+  ] as const) {
+    await run("upgrade", "dev:0", "stall", net.write("next.rho", source));
+    await until("the upgrade is seen", async () => (await pay(client, "stall")) !== "final");
+    client.relyOn(await reviewOf("stall"));
+    assert.equal(await pay(client, "stall"), expected);
+  }
+});

@@ -1,0 +1,174 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tollgate.cli.Failure;
+import tollgate.client.Callees;
+import tollgate.client.Lookups;
+import tollgate.client.Published;
+import tollgate.client.Review;
+import tollgate.client.RunningContract;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
+import tollgate.prover.Options;
+import tollgate.prover.SourceCheck;
+import tollgate.prover.check.Checks;
+import tollgate.schema.Json;
+
+/**
+ * The contracts that pass the review, written down for TypeScript, which cannot make one. It pays
+ * no others. Whatever fails is left out.
+ */
+final class Reviewed {
+  /** Programs that pass wherever they run, with such arguments and imports. */
+  private final Map<Hash, Object> code = new LinkedHashMap<>();
+
+  /** Each is a running contract, and then all that it reaches, as they stood. */
+  private final List<Object> running = new ArrayList<>();
+
+  private final Map<Path, Optional<VerifiedProgram>> files = new HashMap<>();
+
+  Object toJson() {
+    return Json.object("code", List.copyOf(code.values()), "running", running);
+  }
+
+  /** Adds a program, and the imports that were found for it in files and on the network. */
+  Reviewed withBuilt(
+      BuiltProgram built, Path file, BuiltConditions conditions, Linking linking, Target target)
+      throws IOException {
+    add(built, file, conditions, linking.imported(built, target));
+    for (var name : linking.lookedUp().entrySet()) {
+      withRunning(name.getKey(), name.getValue(), target.session().lookups());
+    }
+    return this;
+  }
+
+  /** Adds a name as it runs now, and as it will once its posted code has replaced that. */
+  Reviewed withRunning(Name name, Published found, Lookups network) {
+    Map<Name, Published> known = Map.of(name, found);
+    Callees now = Callees.of(List.of(new Import(name, found.deployment())), known, network);
+    if (now.findings().isEmpty()) {
+      running.add(standing(name, found, found.upgrade(), now));
+    }
+    RunningContract posted = RunningContract.postedFor(found, network).orElse(null);
+    if (posted != null && Review.of(posted, network).objections().isEmpty()) {
+      Callees then = Callees.of(posted.imports(), known, network);
+      if (then.findings().isEmpty()) {
+        running.add(standing(name, found, Optional.of(posted.id()), then));
+      }
+    }
+    return this;
+  }
+
+  private static List<Object> standing(
+      Name name, Published found, Optional<Hash> upgrade, Callees callees) {
+    Map<Name, Object> all = new LinkedHashMap<>();
+    all.put(name, standing(name, found, upgrade));
+    callees.reached().forEach((at, it) -> all.putIfAbsent(at, standing(at, it, it.upgrade())));
+    return List.copyOf(all.values());
+  }
+
+  private static Object standing(Name name, Published found, Optional<Hash> upgrade) {
+    return Json.object(
+        "publisher", name.publisher().toString(),
+        "label", name.label(),
+        "pin", found.deployment().toString(),
+        "upgrade", upgrade.map(Hash::toString).orElse(null),
+        "needsNoNotice", found.upgradable().isEmpty() && found.type().isUpgradable());
+  }
+
+  private void add(
+      BuiltProgram built,
+      Path file,
+      BuiltConditions conditions,
+      Map<Integer, VerifiedProgram> onNetwork) {
+    VerifiedProgram program = built.program();
+    Map<Integer, VerifiedProgram> imported = new HashMap<>(onNetwork);
+    List<Object> imports = new ArrayList<>();
+    for (BuiltProgram.Label label : built.imports()) {
+      int index = imports.size();
+      Optional.ofNullable(built.files().get(label.name()))
+          .flatMap(it -> addSource(file.resolveSibling(it).normalize()))
+          .ifPresent(it -> imported.putIfAbsent(index, it));
+      VerifiedProgram against = imported.get(index);
+      imports.add(
+          Json.object(
+              "name", label.name(),
+              "label", label.label(),
+              "suffix", label.suffix(),
+              "program", against == null ? null : against.hash().toString()));
+    }
+    var names = built.header().publications();
+    boolean needsNoNotice =
+        program.program().direct() == null
+            && names.stream().anyMatch(it -> it.type().isUpgradable());
+    // An upgrade of one name could reach the money behind another.
+    boolean isSeenWhole = !needsNoNotice || names.size() == 1;
+    if (!names.isEmpty()
+        && isSeenWhole
+        && imported.size() == imports.size()
+        && conditions.clearance().objection().isEmpty()
+        && passes(built, imported)) {
+      code.put(
+          program.hash(),
+          Json.object(
+              "program", program.hash().toString(),
+              "imports", imports,
+              "times", built.timesInJson(),
+              "conditions", conditions.toJson(),
+              "needsNoNotice", needsNoNotice));
+    }
+  }
+
+  private Optional<VerifiedProgram> addSource(Path file) {
+    if (files.putIfAbsent(file, Optional.empty()) == null) {
+      try {
+        BuiltProgram built = BuiltProgram.load(file, Options.DEFAULT);
+        add(built, file, anywhere(built), Map.of());
+        files.put(file, Optional.of(built.program()));
+      } catch (Failure | IOException _) {
+        // Its importer needed only its interface. It has not passed, so it is left out.
+      }
+    }
+    return files.getOrDefault(file, Optional.empty());
+  }
+
+  /** The conditions that hold on any network. */
+  static BuiltConditions anywhere(BuiltProgram built) {
+    return new BuiltConditions(
+        Inspection.clearance(built.program(), Map.of(), Checks.SUPPLY_MAX, todayMs()), null);
+  }
+
+  /** To the day, so that building twice gives one file. */
+  static long todayMs() {
+    return Instant.now().truncatedTo(ChronoUnit.DAYS).toEpochMilli();
+  }
+
+  private static boolean passes(BuiltProgram built, Map<Integer, VerifiedProgram> imported) {
+    List<String> names = built.imports().stream().map(BuiltProgram.Label::name).toList();
+    Imports ledger =
+        Imports.NONE.withPublishers(
+            spec -> Optional.ofNullable(imported.get(names.indexOf(spec.name()))));
+    return Review.ofCode(built.program(), imported, it -> sourceOf(it, built, ledger))
+        .objections()
+        .isEmpty();
+  }
+
+  private static SourceCheck sourceOf(VerifiedProgram code, BuiltProgram built, Imports ledger) {
+    List<String> parameters = built.header().parameters().stream().map(it -> it.name()).toList();
+    return SourceCheck.of(
+        code, ledger, spec -> built.imports().contains(BuiltProgram.Label.of(spec, parameters)));
+  }
+}
