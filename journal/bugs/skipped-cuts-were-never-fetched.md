@@ -9,5 +9,4 @@
 
 **Cause.** Only an archive noted the gaps in its log of cuts, and only one with sources filled them.
 
-**Fix.** A voter notes a gap when its aged cuts move to that log, and the archive's filler asks the other members for it, as a follower would. It does so only while it is level, has half of its time to spare, and has room.
-It does not look for gaps that an earlier run had noted and not yet filled, nor below its first cut.
+**Fix.** A voter notes a gap when its aged cuts move to that log, and the archive's filler asks the other members for it, as a follower would. That forgot its gaps at a restart, and has since become [one rule for all lacking cuts](../lacked-cuts.md).

@@ -44,6 +44,7 @@ import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
 import tollgate.validator.feed.KeptCuts;
+import tollgate.validator.feed.Pace;
 import tollgate.validator.history.OwedReceipts;
 import tollgate.validator.leap.Leaper;
 import tollgate.validator.leap.Progress;
@@ -313,14 +314,20 @@ final class Epoch implements Feeder.Origin {
         .cuts()
         .fillSkippedFrom(
             new Host(orderingLoop, host.network(), host.disk(), host.random()),
-            new Colleagues(places, placeCount, peers.self(), this::hasTimeAndRoomToSpare),
+            new Colleagues(orderingLoop, places, placeCount, peers.self()),
             committee);
   }
 
-  private boolean hasTimeAndRoomToSpare() {
-    return lasting.progress().isLevel(lasting.executor().executedHeight())
-        && lasting.lane().isEasy()
-        && !lasting.clearing().givesUp(Clearing.Step.OLD_CUTS);
+  /** Old cuts come after new ones, and after old receipts. */
+  private Pace paceOfOldCuts() {
+    Executor executor = lasting.executor();
+    if (lasting.freshness().phase() != Phase.READY
+        || !lasting.keeper().backfill.isDone()
+        || !lasting.progress().isLevel(executor.executedHeight())
+        || executor.waitedMicros() > Progress.LEVEL_MICROS) {
+      return Pace.NOT_NOW;
+    }
+    return lasting.lane().isEasy() ? Pace.FREELY : Pace.SPARINGLY;
   }
 
   /** A leaver has no use for the last state. */
@@ -359,7 +366,7 @@ final class Epoch implements Feeder.Origin {
     long spareHeight = Math.min(unheldHeight, lasting.agedCuts().spareHeight());
     holdHistory();
     prunePastCuts(spareHeight);
-    lasting.cuts().tick();
+    lasting.cuts().tick(paceOfOldCuts());
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());
     if (ordering().isStarted() && prunable > prunedHeight) {
       prunedHeight = prunable;

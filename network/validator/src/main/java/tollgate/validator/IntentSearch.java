@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -68,6 +69,7 @@ public final class IntentSearch {
   private final History history;
   private final Inquiries inquiries;
   private final Supplier<? extends Feeder.Origin> origin;
+  private final LongPredicate isCutSought;
   private final Consumer<Answer<Findings>> answer;
   private final Map<Hash, Finding> findings = new LinkedHashMap<>();
   private final Map<Hash, Optional<VerifiedProgram>> programs = new HashMap<>();
@@ -82,7 +84,9 @@ public final class IntentSearch {
       History history,
       Inquiries inquiries,
       Supplier<? extends Feeder.Origin> origin,
+      LongPredicate isCutSought,
       Consumer<Answer<Findings>> answer) {
+    this.isCutSought = isCutSought;
     this.history = history;
     this.inquiries = inquiries;
     this.origin = origin;
@@ -138,6 +142,10 @@ public final class IntentSearch {
   }
 
   private void onScan(long height, Map<Hash, Long> wanted, Optional<Scan> scan) {
+    if (scan.isEmpty() && isCutSought.test(height)) {
+      answer.accept(new Answer.Withheld<>(Inquiries.FILLING));
+      return;
+    }
     List<Deployment> found = scan.map(Scan::found).orElse(List.of());
     cutBytes += scan.map(Scan::bytes).orElse(0);
     found.forEach(it -> wanted.remove(it.id()));

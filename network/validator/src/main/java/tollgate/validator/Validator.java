@@ -66,6 +66,7 @@ import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.feed.KeptCuts;
+import tollgate.validator.feed.NewDisk;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.leap.LeapServer;
@@ -183,7 +184,11 @@ public final class Validator implements Network.Receiver {
     feeder = new Feeder(loop, this::epoch, keeper.history, cutHold, metrics);
     var cuts =
         new KeptCuts(
-            host, settings.retention().isArchive(), keeper.history, executor::executedHeight);
+            host,
+            settings.retention().isArchive(),
+            keeper.history,
+            new NewDisk(host, !hasSnapshot(host.disk())),
+            executor::executedHeight);
     var clearing = new Clearing(loop, cuts, keeper.history);
     lasting =
         new Epoch.Lasting(
@@ -286,7 +291,7 @@ public final class Validator implements Network.Receiver {
 
   /**
    * For a member, in each epoch: says where to ask for {@link tollgate.validator.epoch.LastCuts},
-   * and for those that it skips.
+   * and for older ones that it lacks.
    */
   public void seekCutsAt(int placeCount, Challenge.Places places) {
     epoch.seekCutsAt(placeCount, places);
@@ -605,7 +610,8 @@ public final class Validator implements Network.Receiver {
 
   /** What the signers of some deployments signed, from the cuts that are kept. */
   public void intents(List<Hash> ids, Consumer<Answer<IntentSearch.Findings>> answer) {
-    new IntentSearch(keeper.history, inquiries, this::epoch, answer).start(ids);
+    new IntentSearch(keeper.history, inquiries, this::epoch, lasting.cuts()::seeks, answer)
+        .start(ids);
   }
 
   private Epoch epoch() {

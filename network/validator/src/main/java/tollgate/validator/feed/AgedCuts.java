@@ -58,25 +58,23 @@ public final class AgedCuts {
 
   /** Call it often, while the origin can read every cut that it has. */
   public void tick(Feeder.Origin origin, long agedHeight) {
-    if (isBusy || (!kept.isOwed() && (loop.nowMicros() < stepMicros || kept.keepsAll()))) {
+    boolean isUrgent = kept.isOwed() || kept.promisedHeight() >= kept.endHeight();
+    if (isBusy
+        || (!kept.isOwed() && kept.keepsAll())
+        || (!isUrgent && loop.nowMicros() < stepMicros)) {
       return;
     }
     isBusy = true;
     long lowHeight = history.coverage().low();
-    loop.work(
-        Loop.Worker.BULK,
+    kept.look(
         () -> {
-          if (!retention.hasCuts()) {
-            kept.dropOldest();
-          }
-          return kept.trim(lowHeight);
-        },
-        endHeight -> {
-          copiedHeight = Math.max(copiedHeight, Math.max(endHeight, lowHeight) - 1);
+          copiedHeight = Math.max(copiedHeight, Math.max(kept.endHeight(), lowHeight) - 1);
           if (isCrowded() || kept.isInUse()) {
             rest();
           } else {
-            copy(origin, kept.isOwed() ? kept.owedHeight() : agedHeight);
+            copy(
+                origin,
+                kept.isOwed() ? kept.owedHeight() : Math.max(agedHeight, kept.promisedHeight()));
           }
         });
   }

@@ -1,6 +1,7 @@
 package tollgate.validator.feed;
 
-import java.util.function.BooleanSupplier;
+import java.util.BitSet;
+import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.validator.epoch.Challenge;
 
@@ -12,15 +13,15 @@ public final class Colleagues implements Network {
   private final Challenge.Places places;
   private final int placeCount;
   private final int self;
-  private final BooleanSupplier mayAsk;
+  private final BitSet unreached = new BitSet();
+  private final Loop loop;
   private Receiver receiver = (_, _) -> {};
 
-  /** None is in reach unless {@code mayAsk}. */
-  public Colleagues(Challenge.Places places, int placeCount, int self, BooleanSupplier mayAsk) {
+  public Colleagues(Loop loop, Challenge.Places places, int placeCount, int self) {
     this.places = places;
     this.placeCount = placeCount;
     this.self = self;
-    this.mayAsk = mayAsk;
+    this.loop = loop;
   }
 
   int count() {
@@ -36,11 +37,17 @@ public final class Colleagues implements Network {
     places.ask(
         (self + 1 + source) % placeCount,
         frame,
-        answer -> answer.ifPresent(it -> receiver.onFrame(source, it)));
+        answer ->
+            answer.ifPresentOrElse(it -> receiver.onFrame(source, it), () -> onUnreached(source)));
+  }
+
+  private void onUnreached(int source) {
+    unreached.set(source);
+    loop.after(Sources.FAILURE_REST_MICROS, () -> unreached.clear(source));
   }
 
   @Override
   public boolean isLinked(int source) {
-    return mayAsk.getAsBoolean();
+    return !unreached.get(source);
   }
 }

@@ -74,10 +74,10 @@ final class CutFile implements AutoCloseable {
   }
 
   /**
-   * Seals what a crash left unsealed, as far as it is whole. Returns false, and leaves it, if it is
-   * {@code precious} and whole chunks may lie beyond that.
+   * Seals what a crash left unsealed, as far as it is whole. Returns false, and leaves it, if whole
+   * chunks may lie beyond that.
    */
-  static boolean salvage(Disk disk, long firstHeight, boolean precious) {
+  static boolean salvage(Disk disk, long firstHeight) {
     CutFile torn = create(disk, firstHeight);
     torn.file.settle();
     long offset = 0;
@@ -91,7 +91,7 @@ final class CutFile implements AutoCloseable {
     boolean hasMore =
         Salvage.framesOf(torn.file, offset, new TreeSet<>(), CHUNK_BYTES_MAX).stream()
             .anyMatch(it -> chunkAt(torn.file, it.offset()).isPresent());
-    if (precious && (hasMore || torn.file.hasFailedRead())) {
+    if (hasMore || torn.file.hasFailedRead()) {
       torn.close();
       return false;
     }
@@ -102,19 +102,6 @@ final class CutFile implements AutoCloseable {
       torn.seal();
     }
     return true;
-  }
-
-  /** Gives a sealed file a new list, as far as it is whole. Returns false if it begins badly. */
-  static boolean sealAgain(Disk disk, long firstHeight) {
-    String name = NAMES.of(firstHeight);
-    try (FramedFile file = FramedFile.replaceable(disk, name)) {
-      if (chunkAt(file, 0).isEmpty()) {
-        return false;
-      }
-    }
-    disk.rename(name, name + FramedFile.UNSEALED);
-    disk.syncNames();
-    return salvage(disk, firstHeight, /* precious= */ false);
   }
 
   /**

@@ -28,8 +28,10 @@ import tollgate.validator.history.Gap;
  * A node's certified cuts with their deployments, for those who follow it. Only the bulk worker
  * uses it. It opens at its first use, and memory holds one number for each file.
  *
- * <p>An archive sets a file aside once it shows damage. Its heights are then a gap, which is filled
- * from what is whole in it, and the rest from sources.
+ * <p>Whatever it lacks between its floor and its end is a gap, whether that was skipped, damaged,
+ * given up for room or never here. An archive's floor is the first height, and any other's is its
+ * lowest receipt. A file that shows damage is set aside, and what is whole in it fills the gap
+ * first.
  */
 final class CutLog {
   private static final System.Logger LOG = System.getLogger(CutLog.class.getName());
@@ -45,8 +47,10 @@ final class CutLog {
   private final Writer top = new Writer();
   private final Writer filling = new Writer();
 
-  /** By their lowest heights: all of an archive's, or those that a voter has left in this run. */
+  /** By their lowest heights: also those below the floor, since that may sink. */
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
+
+  private long floorHeight = 1;
 
   /** Gaps between these two are yet to be found. */
   private long surveyedHeight = 1;
@@ -57,14 +61,14 @@ final class CutLog {
   private boolean isOpen;
 
   /**
-   * What an archive lacks.
+   * What it lacks above its floor.
    *
    * @param gaps those that are known so far, rising
    * @param finds how often a gap has been found or has grown
    * @param isSurveyed whether every file has been looked at
    * @param endHeight the first above all that it has
    */
-  record Lacks(List<Gap> gaps, long finds, boolean isSurveyed, long endHeight) {}
+  record Lacks(List<Gap> gaps, long finds, boolean isSurveyed, long floorHeight, long endHeight) {}
 
   CutLog(Disk disk, boolean isArchive, Predicate<Cut> isCertified) {
     this.disk = disk;
@@ -81,16 +85,6 @@ final class CutLog {
       top.moveTo(fromHeight);
     }
     cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
-  }
-
-  /** The same for a voter's own. Returns whether it has skipped some, which are then a gap. */
-  boolean appendOwn(long fromHeight, List<byte[]> cuts) {
-    open();
-    boolean follows = !firstHeights.isEmpty() || !top.unwritten.cuts().isEmpty();
-    boolean hasSkipped = !isArchive && follows && keepGap(top.endHeight(), fromHeight - 1);
-    finds += hasSkipped ? 1 : 0;
-    append(fromHeight, cuts);
-    return hasSkipped;
   }
 
   /** Durably adds those of the cuts that lie in gaps, since their source may then be wiped. */
@@ -117,7 +111,7 @@ final class CutLog {
               INFO,
               "filled the cuts that were missing up to height "
                   + height
-                  + (gaps.isEmpty() ? "" : ", but some gaps remain"));
+                  + (wanted().isEmpty() ? "" : ", but some gaps remain"));
         }
       }
     }
@@ -126,15 +120,24 @@ final class CutLog {
 
   Lacks lacks() {
     return new Lacks(
-        List.copyOf(gaps.values()), finds, surveyedHeight >= newestFirstHeight, top.endHeight());
+        wanted(), finds, surveyedHeight >= newestFirstHeight, floorHeight, top.endHeight());
+  }
+
+  private List<Gap> wanted() {
+    return gaps.values().stream()
+        .filter(gap -> gap.toHeight() >= floorHeight)
+        .map(gap -> new Gap(Math.max(floorHeight, gap.fromHeight()), gap.toHeight()))
+        .toList();
   }
 
   /** Looks at some more files, for gaps and for what fills them. */
   void survey() {
     open();
     findGaps();
-    if (!gaps.isEmpty() || damaged.hasUnread()) {
+    if (!wanted().isEmpty() || damaged.hasUnread()) {
       rescueOn();
+    } else if (!isArchive && surveyedHeight >= newestFirstHeight) {
+      damaged.deleteAll();
     }
   }
 
@@ -148,20 +151,6 @@ final class CutLog {
         // Files of two runs overlap, and the later may be the shorter.
         turnIntoGap(from);
       }
-    }
-  }
-
-  /**
-   * For an archive that makes no survey: takes what is whole in the files that were set aside. Only
-   * a known gap takes a cut, so with many files this needs several calls.
-   */
-  void rescueAll() {
-    open();
-    if (damaged.hasUnread()) {
-      findGaps();
-    }
-    while (damaged.hasUnread() && surveyedHeight >= newestFirstHeight) {
-      rescueOn();
     }
   }
 
@@ -234,32 +223,42 @@ final class CutLog {
     return top.endHeight();
   }
 
-  /** Deletes its oldest file, even if that is still being written, and gives up its gaps. */
+  /** Deletes its oldest file, even if that is still being written. */
   void dropOldest() {
     open();
-    gaps.clear();
+    damaged.deleteAll();
     filling.seal();
     if (firstHeights.size() == 1) {
       top.seal();
     }
     if (!firstHeights.isEmpty()) {
-      disk.delete(CutFile.NAMES.of(firstHeights.removeFirst()));
+      deleteOldest();
+      finds++;
     }
   }
 
-  void pruneBelow(long height) {
+  /** Moves its floor, up or down. */
+  void keepFrom(long height) {
     open();
-    for (Gap gap : List.copyOf(gaps.headMap(height).values())) {
-      gaps.remove(gap.fromHeight());
-      keepGap(height, gap.toHeight());
-    }
-    if (filling.file != null && filling.file.firstHeight() < height) {
+    long floor = Math.max(1, height);
+    finds += floor < floorHeight ? 1 : 0;
+    floorHeight = floor;
+    if (filling.file != null && filling.endHeight() <= height) {
       filling.seal();
     }
     while (firstHeights.size() > 1
         && Objects.requireNonNull(firstHeights.higher(firstHeights.first())) <= height) {
-      disk.delete(CutFile.NAMES.of(firstHeights.removeFirst()));
+      deleteOldest();
     }
+  }
+
+  private void deleteOldest() {
+    long first = firstHeights.removeFirst();
+    disk.delete(CutFile.NAMES.of(first));
+    long next = keptAbove(first);
+    gaps.headMap(next).clear();
+    keepGap(1, next - 1);
+    surveyedHeight = Math.max(surveyedHeight, next);
   }
 
   private void open() {
@@ -267,35 +266,25 @@ final class CutLog {
       isOpen = true;
       damaged.open();
       List<Long> sealed = CutFile.NAMES.sealed(disk);
-      List<Chunk> pastDamage = new ArrayList<>();
       for (long first : CutFile.NAMES.unsealed(disk)) {
-        String name = CutFile.NAMES.of(first) + FramedFile.UNSEALED;
         // A restore may lay two copies of a file together, and sealing one would replace the other.
-        boolean isWhole =
-            !(isArchive && sealed.contains(first))
-                && CutFile.salvage(disk, first, /* precious= */ true);
-        if (!isWhole && isArchive) {
-          setAside(name);
-        } else if (!isWhole) {
-          LOG.log(WARNING, name + " is damaged, and only its whole cuts stay");
-          CutFile.rescue(disk, name, isCertified, pastDamage::add);
-          CutFile.salvage(disk, first, /* precious= */ false);
+        if (sealed.contains(first) || !CutFile.salvage(disk, first)) {
+          setAside(CutFile.NAMES.of(first) + FramedFile.UNSEALED);
         }
       }
       firstHeights.addAll(CutFile.NAMES.sealed(disk));
       newestFirstHeight = firstHeights.isEmpty() ? 0 : firstHeights.last();
       top.moveTo(firstHeights.isEmpty() ? 1 : endOf(newestFirstHeight));
-      pastDamage.forEach(this::rescue);
-      if (!pastDamage.isEmpty()) {
-        top.sync();
-      }
     }
   }
 
   private void noteGap(long fromHeight, long toHeight) {
-    if (isArchive && keepGap(fromHeight, toHeight)) {
-      finds++;
-      damaged.onNewGap();
+    if (!keepGap(fromHeight, toHeight)) {
+      return;
+    }
+    finds++;
+    damaged.onNewGap();
+    if (isArchive) {
       LOG.log(
           WARNING,
           "this archive lacks the cuts at heights %d to %d, and asks its sources for them"
@@ -333,27 +322,13 @@ final class CutLog {
           return read.apply(writer.file);
         }
       }
-      try (CutFile file = openSealed(first)) {
+      try (CutFile file = CutFile.openSealed(disk, first)) {
         return read.apply(file);
       }
     } catch (MalformedException damage) {
       LOG.log(WARNING, "some cuts cannot be served: " + damage.getMessage());
-      if (isArchive) {
-        turnIntoGap(first);
-      }
+      turnIntoGap(first);
       return Optional.empty();
-    }
-  }
-
-  private CutFile openSealed(long first) {
-    try {
-      return CutFile.openSealed(disk, first);
-    } catch (MalformedException damage) {
-      if (isArchive || !CutFile.sealAgain(disk, first)) {
-        throw damage;
-      }
-      LOG.log(WARNING, CutFile.NAMES.of(first) + " is damaged, and its list of cuts is made anew");
-      return CutFile.openSealed(disk, first);
     }
   }
 

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Reads all of an archive's cuts, at most once an hour, to find damage while a source still has
- * what it took. The order is random, so that frequent restarts leave no file unread for ever. Only
- * the bulk worker may step it.
+ * Reads all of a node's cuts, at most once an hour, to find damage while a source still has what it
+ * took. The order is random, so that frequent restarts leave no file unread for ever. Only the bulk
+ * worker may step it.
  */
 final class CutScrub {
   private static final long ROUND_MICROS = 3_600_000_000L;

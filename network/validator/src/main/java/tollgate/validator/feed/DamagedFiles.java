@@ -9,9 +9,8 @@ import tollgate.validator.feed.CutFile.Chunk;
 import tollgate.validator.files.FileNames;
 
 /**
- * The files of cuts that an archive has set aside. No one else may have what is still whole in
- * them, and a read error may pass. So they are read once, and for as long as there is a gap, ever
- * less often.
+ * The files of cuts that were set aside. No one else may have what is still whole in them, and a
+ * read error may pass. So they are read once, and for as long as there is a gap, ever less often.
  */
 final class DamagedFiles {
   private static final FileNames NAMES = new FileNames("damaged-feed", 1);
@@ -51,6 +50,11 @@ final class DamagedFiles {
     lastRead = Math.min(lastRead, number - 1);
     hasUnread = true;
     return NAMES.of(number);
+  }
+
+  void deleteAll() {
+    numbers.forEach(number -> disk.delete(NAMES.of(number)));
+    numbers.clear();
   }
 
   void onNewGap() {

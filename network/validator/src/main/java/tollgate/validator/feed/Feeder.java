@@ -51,7 +51,7 @@ public final class Feeder {
   private static final long RECENT_BYTES_MAX = 8 << 20;
   private static final int RECENT_CUTS_MAX = 128;
 
-  /** With no request for this long, cuts cost nothing here. */
+  /** With no request for recent cuts for this long, cuts cost nothing here. */
   private static final long WANTED_MICROS = 5_000_000;
 
   private record Held(FeedRequest request, Consumer<byte[]> reply, long untilMicros) {}
@@ -178,7 +178,9 @@ public final class Feeder {
 
   /** Answers once. */
   public void onRequest(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
-    wantedUntilMicros = loop.nowMicros() + WANTED_MICROS;
+    if (request.fromHeight() > topFor(request) - RECENT_CUTS_MAX) {
+      wantedUntilMicros = loop.nowMicros() + WANTED_MICROS;
+    }
     hold.onFed();
     Queue<Held> held = heldFor(guest);
     if (request.fromHeight() <= topFor(request)) {

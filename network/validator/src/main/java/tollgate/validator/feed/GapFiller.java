@@ -12,13 +12,20 @@ import tollgate.host.Loop;
 import tollgate.validator.history.Gap;
 
 /**
- * Fetches the cuts that an archive or a voter has skipped, a page at a time. A page proves itself
- * to the committee of its height, so it needs no ledger. Each source is asked for every gap from
- * the bottom up, rests, and is asked again for as long as there is one.
+ * Fetches the cuts that a node's log lacks, a page at a time. A page proves itself to the committee
+ * of its height, so it needs no ledger. Each source is asked for every gap from the bottom up,
+ * rests, and is asked again for as long as there is one.
  */
 final class GapFiller {
   private static final long LOOK_MICROS = 250_000;
   private static final long REST_MICROS = 10_000_000;
+
+  /** Only an archive soon goes back to one that has denied all. */
+  private static final long DENIER_REST_MICROS = 600_000_000;
+
+  /** On a busy node, a page is followed by a rest so many times as long as it took to take in. */
+  private static final int SPARING_REST_TIMES = 19;
+
   private static final long REMIND_MICROS = 2_000_000;
 
   /** A source that is slower than this gives the next one a turn. */
@@ -44,6 +51,10 @@ final class GapFiller {
   private long lookMicros = Long.MIN_VALUE;
   private long remindMicros = Long.MIN_VALUE;
   private boolean isBusy;
+  private long tickMicros;
+
+  /** A clock that stands while no one may be asked, since silence then says nothing. */
+  private long askingMicros;
 
   GapFiller(
       Host host,
@@ -57,7 +68,8 @@ final class GapFiller {
     this.sources = sources;
     this.kept = kept;
     this.onLie = onLie;
-    this.holders = new Holders(loop, sources.count());
+    this.tickMicros = loop.nowMicros();
+    this.holders = new Holders(() -> askingMicros, sources.count());
     this.askedBelow = new long[sources.count()];
     this.restedMicros = new long[sources.count()];
     Arrays.fill(restedMicros, Long.MIN_VALUE);
@@ -65,10 +77,12 @@ final class GapFiller {
 
   void tick() {
     long now = loop.nowMicros();
+    askingMicros += kept.pace() == Pace.NOT_NOW ? 0 : now - tickMicros;
+    tickMicros = now;
     if (asked != null
         && (now - asked.atMicros() > Feed.SILENCE_MICROS
             || !host.network().isLinked(asked.source()))) {
-      rest(asked.source());
+      rest(asked.source(), REST_MICROS);
       asked = null;
     }
     if (asked == null && !isBusy && now >= lookMicros) {
@@ -101,16 +115,17 @@ final class GapFiller {
       askedBelow[source] = hasLead ? page.keptFromHeight() : request.wanted().toHeight() + 1;
     } else if (!page.cuts().isEmpty()) {
       isBusy = true;
-      loop.<Runnable>work(Loop.Worker.CHECK, () -> check(source, page), Runnable::run);
+      long begunMicros = loop.nowMicros();
+      loop.<Runnable>work(Loop.Worker.CHECK, () -> check(source, page, begunMicros), Runnable::run);
     }
     return true;
   }
 
-  private Runnable check(int source, FeedPage page) {
+  private Runnable check(int source, FeedPage page, long begunMicros) {
     try {
       CheckedPage.of(page, committee.at(page.fromHeight()));
       // By way of this epoch's loop, which may have ended by then.
-      return () -> kept.fill(page, () -> loop.after(0, this::goOn));
+      return () -> kept.fill(page, () -> loop.after(restAfter(begunMicros), this::goOn));
     } catch (MalformedException lie) {
       return () -> {
         isBusy = false;
@@ -120,15 +135,20 @@ final class GapFiller {
     }
   }
 
+  private long restAfter(long begunMicros) {
+    return kept.pace() == Pace.FREELY ? 0 : SPARING_REST_TIMES * (loop.nowMicros() - begunMicros);
+  }
+
   private void goOn() {
     isBusy = false;
     lookMicros = loop.nowMicros() + LOOK_MICROS;
     if (finds != kept.finds()) {
       finds = kept.finds();
-      holders = new Holders(loop, sources.count());
+      holders = new Holders(() -> askingMicros, sources.count());
       Arrays.fill(askedBelow, 0);
+      Arrays.setAll(restedMicros, it -> Math.min(restedMicros[it], loop.nowMicros() + REST_MICROS));
     }
-    if (!kept.gaps().isEmpty()) {
+    if (!kept.gaps().isEmpty() && kept.pace() != Pace.NOT_NOW) {
       nextSource().ifPresent(this::ask);
     }
     kept.setGivenUp(!holders.isAnyAwaited(it -> host.network().isNamed(it) && kept.hasNewGap()));
@@ -146,7 +166,7 @@ final class GapFiller {
     if (gap == null) {
       askedBelow[source] = 0;
       holders.onDenial(source);
-      rest(source);
+      rest(source, kept.isArchive() ? REST_MICROS : DENIER_REST_MICROS);
       return;
     }
     long from = Math.max(below, gap.fromHeight());
@@ -155,7 +175,7 @@ final class GapFiller {
     host.network().send(source, new FeedRequest(epoch, from).toFrame());
   }
 
-  private void rest(int source) {
-    restedMicros[source] = loop.nowMicros() + REST_MICROS;
+  private void rest(int source, long micros) {
+    restedMicros[source] = loop.nowMicros() + micros;
   }
 }

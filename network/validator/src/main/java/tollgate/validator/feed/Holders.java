@@ -3,10 +3,10 @@ package tollgate.validator.feed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import tollgate.host.Loop;
 
-/** Which sources may have cuts that an archive lacks. It is not called ready while any may. */
+/** Which sources may have cuts that a node lacks. It gives no gap up while any may. */
 final class Holders {
   /** For one that has said nothing since the gap was found. */
   private static final long ABSENT_WAIT_MICROS = 30_000_000;
@@ -14,21 +14,21 @@ final class Holders {
   /** For one that has, from its first answer or its latest cuts. */
   private static final long PRESENT_WAIT_MICROS = 600_000_000;
 
-  private final Loop loop;
+  private final LongSupplier clock;
   private final long[] untilMicros;
   private final BitSet heard = new BitSet();
   private final BitSet emptyHanded = new BitSet();
   private final BitSet denied = new BitSet();
 
-  Holders(Loop loop, int count) {
-    this.loop = loop;
+  Holders(LongSupplier clock, int count) {
+    this.clock = clock;
     this.untilMicros = new long[count];
-    Arrays.fill(untilMicros, loop.nowMicros() + ABSENT_WAIT_MICROS);
+    Arrays.fill(untilMicros, clock.getAsLong() + ABSENT_WAIT_MICROS);
   }
 
   void onAnswer(int source, boolean hasCuts) {
     if (hasCuts || !heard.get(source)) {
-      untilMicros[source] = loop.nowMicros() + PRESENT_WAIT_MICROS;
+      untilMicros[source] = clock.getAsLong() + PRESENT_WAIT_MICROS;
       denied.clear(source);
     }
     heard.set(source);
@@ -45,6 +45,6 @@ final class Holders {
     return IntStream.range(0, untilMicros.length)
         .filter(it -> !denied.get(it))
         .anyMatch(
-            it -> loop.nowMicros() < untilMicros[it] || (likely.test(it) && !emptyHanded.get(it)));
+            it -> clock.getAsLong() < untilMicros[it] || (likely.test(it) && !emptyHanded.get(it)));
   }
 }

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tollgate.codec.MalformedException;
@@ -27,7 +27,7 @@ import tollgate.validator.history.Notes;
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive
  * that has sources fills it too while it votes, with the cuts that it runs. Any other voter's comes
- * from {@link AgedCuts}, and what it has skipped from the other members.
+ * from {@link AgedCuts}. Every gap in it is left to a {@link GapFiller}.
  */
 public final class KeptCuts {
   private static final long LOOK_MICROS = 250_000;
@@ -53,13 +53,13 @@ public final class KeptCuts {
   private final Notes lastRun;
 
   private final RandomGenerator random;
-  private final AtomicBoolean hasGapsToShow = new AtomicBoolean();
+  private final NewDisk newDisk;
 
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
 
   private volatile List<Handover> handovers = List.of();
-  private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false, 0);
+  private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false, 1, 0);
   private long findsGivenUp;
   private long folder;
   private long run;
@@ -74,13 +74,16 @@ public final class KeptCuts {
 
   private boolean keepsAll;
   private boolean isFed;
+  private Pace pace = Pace.NOT_NOW;
 
   /** Up to here, cuts may lie only in the files of ended epochs. A log takes none below its end. */
   private long owedHeight = -1;
 
   private Optional<GapFiller> votersFiller = Optional.empty();
 
-  public KeptCuts(Host host, boolean isArchive, History history, LongSupplier executedHeight) {
+  public KeptCuts(
+      Host host, boolean isArchive, History history, NewDisk newDisk, LongSupplier executedHeight) {
+    this.newDisk = newDisk;
     this.loop = host.loop();
     this.disk = host.disk();
     this.isMarkedOwn = disk.names().contains(OWN);
@@ -115,6 +118,7 @@ public final class KeptCuts {
   }
 
   public void onFinal(FinalCut cut) {
+    newDisk.onFinal(cut.cut().height());
     if (keepsAll && !isFed) {
       unrun.add(cut);
     }
@@ -133,7 +137,7 @@ public final class KeptCuts {
   }
 
   /**
-   * Has a voter with no sources fetch the cuts that it skips from others, until this epoch ends.
+   * Has a voter with no sources fetch the cuts that it lacks from others, until this epoch ends.
    */
   public void fillSkippedFrom(Host host, Colleagues others, Committee committee) {
     if (votersFiller.isEmpty() && !keepsAll) {
@@ -155,27 +159,70 @@ public final class KeptCuts {
     };
   }
 
-  public void tick() {
+  /** Takes how fast the node could fetch old cuts just now. */
+  public void tick(Pace allowed) {
+    pace = allowed;
+    if (!isFed && pace != Pace.NOT_NOW) {
+      newDisk.onPresent(executedHeight.getAsLong());
+      if (!isSeeking()) {
+        newDisk.forget();
+      }
+    }
     votersFiller.ifPresent(GapFiller::tick);
     logWhatHasRun();
     long now = loop.nowMicros();
     if (keepsAll && now >= lookMicros) {
       lookMicros = Long.MAX_VALUE;
-      change(
-          () -> {
-            unmark();
-            scrub.step(now);
-            log.survey();
-          },
-          () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
-    }
-    if (!keepsAll && now >= lookMicros && (hasGapsToShow.getAndSet(false) || !gaps().isEmpty())) {
-      lookMicros = Long.MAX_VALUE;
-      change(() -> {}, () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
+      look(() -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
     if (keepsAll && now >= saveMicros) {
       save();
     }
+  }
+
+  /** Prunes the log, and looks a little further for gaps and damage. */
+  void look(Runnable done) {
+    long now = loop.nowMicros();
+    long lowHeight = history.coverage().low();
+    boolean isWhole = keepsAll;
+    boolean mayScrub = pace() == Pace.FREELY;
+    change(
+        () -> {
+          if (isWhole) {
+            unmark();
+          }
+          if (!history.retention().hasCuts()) {
+            dropOldest();
+          }
+          log.keepFrom(isArchive ? 1 : lowHeight);
+          if (mayScrub) {
+            scrub.step(now);
+          }
+          log.survey();
+        },
+        done);
+  }
+
+  /** An archive with sources is there to keep cuts, so nothing else of it comes first. */
+  Pace pace() {
+    if (keepsAll) {
+      return Pace.FREELY;
+    }
+    return hasRoom() ? pace : Pace.NOT_NOW;
+  }
+
+  private boolean hasRoom() {
+    return history.retention().hasCuts() && history.ration().isRoomy();
+  }
+
+  /** The first height above all that the log has. It is 0 before the first look. */
+  long endHeight() {
+    return lacks.endHeight();
+  }
+
+  /** See {@link NewDisk#promisedHeight}. */
+  long promisedHeight() {
+    return newDisk.promisedHeight().orElse(0);
   }
 
   private void save() {
@@ -208,14 +255,38 @@ public final class KeptCuts {
     return lacks.gaps();
   }
 
-  /** Whether an archive may lack cuts that it can yet get. */
+  /** Whether operators must wait, since an archive or a new disk lacks cuts that it can yet get. */
   public boolean isSeeking() {
-    return keepsAll
-        && (!lacks.isSurveyed()
-            || (lacks.endHeight() == 1 && executedHeight.getAsLong() > 0)
-            || ((isFed || votersFiller.isPresent())
-                && !gaps().isEmpty()
-                && findsGivenUp < finds()));
+    if (keepsAll) {
+      return !lacks.isSurveyed()
+          || (lacks.endHeight() == 1 && executedHeight.getAsLong() > 0)
+          || seeksGaps(_ -> true);
+    }
+    long promised = newDisk.promisedHeight().orElse(Long.MAX_VALUE);
+    return newDisk.hasSkipped()
+        && votersFiller.isPresent()
+        && hasRoom()
+        && (isUnknown(promised) || seeksGaps(gap -> gap.fromHeight() <= promised));
+  }
+
+  /** Whether a cut that it cannot read may yet come. */
+  public boolean seeks(long height) {
+    return (isFed || votersFiller.isPresent())
+        && (keepsAll || (hasRoom() && height >= history.coverage().low()))
+        && (isUnknown(height)
+            || seeksGaps(gap -> gap.fromHeight() <= height && height <= gap.toHeight()));
+  }
+
+  private boolean isUnknown(long height) {
+    return !lacks.isSurveyed()
+        || height >= lacks.endHeight()
+        || lacks.floorHeight() > Math.max(1, history.coverage().low());
+  }
+
+  private boolean seeksGaps(Predicate<Gap> which) {
+    return (isFed || votersFiller.isPresent())
+        && findsGivenUp < finds()
+        && gaps().stream().anyMatch(which);
   }
 
   /** It rises with each new gap. */
@@ -233,7 +304,7 @@ public final class KeptCuts {
 
   /** Whether a gap has never been given up. */
   boolean hasNewGap() {
-    return firstNewGap().isPresent();
+    return isArchive && firstNewGap().isPresent();
   }
 
   /** Asks for every cut that it may lack or lose, and has not given up. */
@@ -299,17 +370,6 @@ public final class KeptCuts {
     change(() -> log.fill(new CutFile.Chunk(page.fromHeight(), page.cuts())), done);
   }
 
-  /** For the bulk worker: deletes the cuts below a height. Returns the first above all the rest. */
-  long trim(long lowHeight) {
-    if (isArchive) {
-      log.rescueAll();
-      hasGapsToShow.compareAndSet(false, !log.lacks().gaps().isEmpty());
-    } else {
-      log.pruneBelow(lowHeight);
-    }
-    return log.endHeight();
-  }
-
   /**
    * For the bulk worker: deletes a file, unless it is an archive's. Returns whether more can go.
    */
@@ -328,9 +388,7 @@ public final class KeptCuts {
       disk.open(OWN).close();
       disk.syncNames();
     }
-    if (log.appendOwn(fromHeight, cuts)) {
-      hasGapsToShow.set(true);
-    }
+    log.append(fromHeight, cuts);
   }
 
   /** For the bulk worker. */

@@ -149,7 +149,7 @@ public final class History {
     return rereading.isHopeful();
   }
 
-  Retention retention() {
+  public Retention retention() {
     return retention;
   }
 

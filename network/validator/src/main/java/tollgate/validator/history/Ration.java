@@ -99,6 +99,11 @@ public final class Ration {
     return usage.bytesToMark() <= usage.reserveBytes() / 4;
   }
 
+  /** Whether it is so far from that, that old cuts which are fetched will not soon go again. */
+  public boolean isRoomy() {
+    return usage.bytesToMark() > usage.reserveBytes();
+  }
+
   public boolean admitsDear() {
     return !isDeepInDebt() && admitsOrdinary();
   }

@@ -128,7 +128,9 @@ class CutHoldTest {
 
   private HoldRequest startArchive() {
     world.runFor(1_000_000);
-    return new KeptCuts(host, /* isArchive= */ true, null, () -> 0).holdRequest();
+    return new KeptCuts(
+            host, /* isArchive= */ true, null, new NewDisk(host, /* isEmpty= */ false), () -> 0)
+        .holdRequest();
   }
 
   @Test

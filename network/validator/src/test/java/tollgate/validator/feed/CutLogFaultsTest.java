@@ -9,13 +9,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.consensus.Cut;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.validator.files.StoreFaults;
+import tollgate.validator.history.Gap;
 
 class CutLogFaultsTest extends StoreFaults {
   private final List<Hash> hashes = new ArrayList<>();
@@ -44,11 +44,8 @@ class CutLogFaultsTest extends StoreFaults {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-bit-loses-a-validators-cuts.md",
-      withExceptions = AssertionError.class)
   void andThatChunkIsAGapToBeFilled() {
-    assertThat(afterOneBadBit(false).lacks().gaps()).isNotEmpty();
+    assertThat(afterOneBadBit(false).lacks().gaps()).containsExactly(new Gap(1, 10));
   }
 
   @ParameterizedTest
@@ -70,7 +67,7 @@ class CutLogFaultsTest extends StoreFaults {
     for (int start = 0; start < 2; start++) {
       CutLog log = new CutLog(disk, isArchive, _ -> false);
       log.read(1, 1);
-      log.rescueAll();
+      log.survey();
       for (int height = 1; height <= 100; height++) {
         assertThat(log.read(height, height)).containsExactly(all.get(height));
       }
@@ -86,7 +83,7 @@ class CutLogFaultsTest extends StoreFaults {
     }
     disk.corrupt(disk.names().getFirst(), 40);
     CutLog log = new CutLog(disk, isArchive, cut -> hashes.contains(cut.hash()));
-    log.rescueAll();
+    log.survey();
     return log;
   }
 

@@ -3,7 +3,6 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -111,21 +110,14 @@ final class SkippedHeightsTest {
     Machine leaper = rig.at(3);
     leapOver(rig, leaper, 8);
     List<Hash> ids = List.copyOf(rig.saved.keySet());
-    assertThat(intentsAt(rig, leaper, ids)).contains(IntentSearch.Lack.PRUNED);
+    assertThat(LackedCutsTest.intentsAt(rig, leaper, ids)).isInstanceOf(Answer.Withheld.class);
 
     rig.world.runFor(30 * SECOND);
     leaper.losePower();
     leaper.start();
     rig.awaitEpoch(0);
-    assertThat(intentsAt(rig, leaper, ids)).hasOnlyElementsOfType(IntentSearch.Found.class);
-  }
-
-  private static List<Object> intentsAt(EpochRig rig, Machine machine, List<Hash> ids) {
-    List<Answer<IntentSearch.Findings>> answers = new ArrayList<>();
-    machine.validator().intents(ids, answers::add);
-    rig.await("it answers", () -> !answers.isEmpty());
-    return List.copyOf(
-        ((Answer.Given<IntentSearch.Findings>) answers.getFirst()).value().byId().values());
+    assertThat(LackedCutsTest.findingsAt(rig, leaper, ids))
+        .hasOnlyElementsOfType(IntentSearch.Found.class);
   }
 
   /** A story that takes under a minute meets no snapshot that all save. */
