@@ -31,7 +31,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
 | [The compiler passes a price that is skipped in a timer, or whose change it cannot follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) and `norOneWhoseChangeGoesToTheCallerUnderAnotherName` are expected to fail |
 | [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | none | [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail |
-| [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`WipedCutsTest.aWipedValidatorFetchesTheCutsOfItsReceipts`](../../tools/sim/src/test/java/tollgate/sim/stories/WipedCutsTest.java) |
+| [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`LackedCutsTest.everyDiskIsReplacedAsSoonAsTheLastIsReady`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
 | [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
 | [On a slow disk, the wait for one leap to be saved causes more leaps](slow-save-causes-another-leap.md) | none | [`SlowLandingTest.theWaitForOneLeapToBeSavedIsNoReasonForAnother`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLandingTest.java) |
 | [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
