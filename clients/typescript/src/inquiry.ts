@@ -1,6 +1,7 @@
 import { type Denial, Denials } from "./denials.js";
 import { Itinerary, type Timing } from "./failover.js";
 import { isGone } from "./heights.js";
+import { keepingOf, type Word } from "./keeping.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
@@ -121,18 +122,23 @@ class Inquiry<T> {
       (this.question.awaitsEveryone === true
         ? this.#prunings.count > 0
         : this.#prunings.includesCode("pruned")) &&
-      [...this.#unheard].some(
-        ([peer, code]) => !this.#prunings.includes(peer.identity) && this.#mayYetAnswer(peer, code),
-      )
+      keepingOf(
+        [...this.#unheard].map(([peer, code]) => this.#wordOf(peer, code)),
+        0,
+      ) !== "gone"
     );
   }
 
-  #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
-    if (peer.standing === "follower") return last !== "pruned";
+  #wordOf(peer: Peer, last: ApiError["code"]): Word {
+    const isAwaited = last === "unreachable" && peer.hasSeat && this.question.awaitsEveryone;
+    const isNamed = isAwaited === true || peer.standing === "follower";
+    if (last === "pruned" || this.#prunings.includes(peer.identity))
+      return { said: "gone", isNamed };
     // One that has left is never ready again.
-    if (["not-ready", "internal", "behind"].includes(last)) return peer.hasSeat;
-    const isAwaited = peer.hasSeat && this.question.awaitsEveryone === true;
-    return last === "busy" || (last === "unreachable" && (isAwaited || peer.hasAnsweredLately));
+    const isThere = ["not-ready", "internal", "behind"].includes(last)
+      ? peer.hasSeat
+      : last === "busy" || (last === "unreachable" && peer.hasAnsweredLately);
+    return { said: isThere ? "not-yet" : "no-word", isNamed };
   }
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */

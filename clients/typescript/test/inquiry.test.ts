@@ -1,4 +1,4 @@
-// Runs vectors/inquiries.txt, as the Java client does.
+// Runs vectors/inquiries.txt and keeping.txt, as the Java client does.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
@@ -70,12 +70,28 @@ test("one that is too busy to show handovers has not shown that there are none",
   await assert.rejects(new Committee(network).catchUp(peer, t.signal), { code: "busy" });
 });
 
-for (const row of readFileSync("vectors/inquiries.txt", "utf8").match(/^\w.*/gm) ?? []) {
+function rowsOf(table: string): string[] {
+  return readFileSync(`vectors/${table}.txt`, "utf8").match(/^\w.*/gm) ?? [];
+}
+
+function asARead(keeping: string): string {
+  return keeping
+    .replace(/^none \|/, "proved | pruned")
+    .replace(/^all \|/, "cuts | pruned")
+    .replace(/\| (not-yet|no-word)$/, "| not-ready,busy,unreachable")
+    .replace(/\| (\S+)$/, "| | $1")
+    .replaceAll("has", "A")
+    .replaceAll("not-yet", "busy")
+    .replaceAll("no-word", "unreachable")
+    .replaceAll("gone", "pruned");
+}
+
+for (const row of [...rowsOf("inquiries"), ...rowsOf("keeping").map(asARead)]) {
   const [kind = "", validators = "", followers = "", end = ""] = row.split(/ *\| */);
   test(row, async (t) => {
     const pass = stoppedClock(t);
     const got = await outcomeOf(read(t, kind, scriptsIn(validators), scriptsIn(followers)), pass);
     const word = got instanceof ApiError ? [got.code, got.reason, got.message].join("/") : got;
-    assert.match(String(word), new RegExp(`^${end}`));
+    assert.match(String(word), new RegExp(`^(${end.replaceAll(",", "|")})`));
   });
 }

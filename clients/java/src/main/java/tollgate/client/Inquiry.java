@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Keeping;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -328,23 +329,26 @@ final class Inquiry<T> implements Dispatch.Job {
   /** Whether one that may be the archive has yet to say that it has pruned the answer too. */
   private boolean mayBeKept() {
     return (tally.awaitsEveryone() ? prunings.count() > 0 : prunings.includes(ErrorCode.PRUNED))
-        && unheard.entrySet().stream()
-            .filter(it -> !prunings.includes(it.getKey().identity()))
-            .anyMatch(it -> mayYetAnswer(it.getKey(), it.getValue()));
+        && Keeping.of(words(), 0) != Keeping.GONE;
   }
 
-  private boolean mayYetAnswer(Peer peer, ErrorCode last) {
-    if (peer.standing() == Peer.Standing.FOLLOWER) {
-      return last != ErrorCode.PRUNED;
-    }
+  private List<Keeping.Word> words() {
+    return unheard.entrySet().stream().map(it -> wordOf(it.getKey(), it.getValue())).toList();
+  }
+
+  private Keeping.Word wordOf(Peer peer, ErrorCode last) {
     // One that has left is never ready again.
     boolean isInService = dispatch.isWitness(peer);
-    return switch (last) {
-      case BUSY -> true;
-      case UNREACHABLE -> (isInService && tally.awaitsEveryone()) || peer.api().hasAnsweredLately();
-      case NOT_READY, INTERNAL, BEHIND -> isInService;
-      default -> false;
-    };
+    Keeping said =
+        switch (prunings.includes(peer.identity()) ? ErrorCode.PRUNED : last) {
+          case PRUNED -> Keeping.GONE;
+          case BUSY -> Keeping.NOT_YET;
+          case UNREACHABLE -> peer.api().hasAnsweredLately() ? Keeping.NOT_YET : Keeping.NO_WORD;
+          case NOT_READY, INTERNAL, BEHIND -> isInService ? Keeping.NOT_YET : Keeping.NO_WORD;
+          default -> Keeping.NO_WORD;
+        };
+    boolean isAwaited = last == ErrorCode.UNREACHABLE && isInService && tally.awaitsEveryone();
+    return new Keeping.Word(said, isAwaited || peer.standing() == Peer.Standing.FOLLOWER);
   }
 
   /** One with two addresses may both give an answer and call it pruned. It then lacks nothing. */

@@ -24,14 +24,30 @@ import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 
-/** Runs {@code vectors/inquiries.txt}, as the TypeScript client does. */
+/** Runs {@code vectors/inquiries.txt} and {@code keeping.txt}, as the TypeScript client does. */
 class InquiryTest {
   private final Map<URI, Queue<String>> scripts = new HashMap<>();
 
   static Stream<String> rows() throws IOException {
-    return Files.readAllLines(Path.of(System.getProperty("tollgate.root"), "vectors/inquiries.txt"))
+    return Stream.concat(rowsOf("inquiries"), rowsOf("keeping").map(InquiryTest::asARead));
+  }
+
+  private static Stream<String> rowsOf(String table) throws IOException {
+    return Files.readAllLines(Path.of(System.getProperty("tollgate.root"), "vectors", table + ".txt"))
         .stream()
         .filter(it -> !it.isEmpty() && !it.startsWith("#"));
+  }
+
+  private static String asARead(String keeping) {
+    return keeping
+        .replaceFirst("^none \\|", "proved | pruned")
+        .replaceFirst("^all \\|", "cuts | pruned")
+        .replaceFirst("\\| (not-yet|no-word)$", "| not-ready,busy,unreachable")
+        .replaceFirst("\\| (\\S+)$", "| | $1")
+        .replace("has", "A")
+        .replace("not-yet", "busy")
+        .replace("no-word", "unreachable")
+        .replace("gone", "pruned");
   }
 
   @ParameterizedTest
@@ -49,7 +65,7 @@ class InquiryTest {
           network.open(ofValidators.isEmpty() ? options.withOnlyFollowers() : options)) {
         assertThat(read(client, cells.getFirst()).exceptionally(InquiryTest::wordOf).join())
             .as(row)
-            .startsWith(cells.getLast());
+            .matches(end -> Stream.of(cells.getLast().split(",", -1)).anyMatch(end::startsWith));
       }
     }
   }

@@ -93,7 +93,7 @@ public final class Feed implements Ordering {
     this.metrics = metrics;
     this.sources = new Sources(host, following.sources());
     this.kept = kept;
-    this.filler = new GapFiller(host, committee, sources, kept, this::onLie);
+    this.filler = new GapFiller(host, committee, sources, 1, kept, this::onLie);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package tollgate.validator.feed;
 
+import static java.lang.System.Logger.Level.WARNING;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
@@ -9,6 +11,7 @@ import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.protocol.Keeping;
 import tollgate.validator.history.Gap;
 
 /**
@@ -17,6 +20,8 @@ import tollgate.validator.history.Gap;
  * rests, and is asked again for as long as there is one.
  */
 final class GapFiller {
+  private static final System.Logger LOG = System.getLogger(GapFiller.class.getName());
+  private static final long WARNING_GAP_MICROS = 60_000_000;
   private static final long LOOK_MICROS = 250_000;
   private static final long REST_MICROS = 10_000_000;
 
@@ -37,6 +42,10 @@ final class GapFiller {
   private final Loop loop;
   private final Committee committee;
   private final Sources sources;
+
+  /** How many sources must deny a new gap. */
+  private final int goneMin;
+
   private final KeptCuts kept;
   private final BiConsumer<Integer, MalformedException> onLie;
 
@@ -56,16 +65,20 @@ final class GapFiller {
   /** A clock that stands while no one may be asked, since silence then says nothing. */
   private long askingMicros;
 
+  private long warningMicros;
+
   GapFiller(
       Host host,
       Committee committee,
       Sources sources,
+      int goneMin,
       KeptCuts kept,
       BiConsumer<Integer, MalformedException> onLie) {
     this.host = host;
     this.loop = host.loop();
     this.committee = committee;
     this.sources = sources;
+    this.goneMin = goneMin;
     this.kept = kept;
     this.onLie = onLie;
     this.tickMicros = loop.nowMicros();
@@ -129,7 +142,7 @@ final class GapFiller {
     } catch (MalformedException lie) {
       return () -> {
         isBusy = false;
-        holders.onDenial(source);
+        holders.onLie(source);
         onLie.accept(source, lie);
       };
     }
@@ -151,7 +164,15 @@ final class GapFiller {
     if (!kept.gaps().isEmpty() && kept.pace() != Pace.NOT_NOW) {
       nextSource().ifPresent(this::ask);
     }
-    kept.setGivenUp(!holders.isAnyAwaited(it -> host.network().isNamed(it) && kept.hasNewGap()));
+    boolean isNew = kept.hasNewGap();
+    Keeping keeping =
+        holders.keeping(
+            it -> isNew && kept.isArchive() && host.network().isNamed(it), isNew ? goneMin : 0);
+    kept.setGivenUp(keeping == Keeping.GONE);
+    if (keeping == Keeping.NO_WORD && askingMicros >= warningMicros) {
+      warningMicros = askingMicros + WARNING_GAP_MICROS;
+      LOG.log(WARNING, "old cuts are awaited from nodes whose APIs do not answer this one");
+    }
   }
 
   private Optional<Integer> nextSource() {

@@ -133,7 +133,7 @@ public final class KeptCuts {
    */
   public Network.Receiver fillFrom(Host reaching, int count, Committee committee) {
     keepsAll = isArchive;
-    return beginFilling(reaching, count, committee);
+    return beginFilling(reaching, count, 1, committee);
   }
 
   /**
@@ -142,13 +142,13 @@ public final class KeptCuts {
   public void fillSkippedFrom(Host host, Colleagues others, Committee committee) {
     if (votersFiller.isEmpty() && !keepsAll) {
       Host reaching = new Host(host.loop(), others, host.disk(), host.random());
-      others.deliverTo(beginFilling(reaching, others.count(), committee));
+      others.deliverTo(beginFilling(reaching, others.count(), committee.quorum() - 1, committee));
     }
   }
 
-  private Network.Receiver beginFilling(Host reaching, int count, Committee committee) {
+  private Network.Receiver beginFilling(Host reaching, int count, int goneMin, Committee committee) {
     Sources sources = new Sources(reaching, count);
-    var filler = new GapFiller(reaching, committee, sources, this, (it, _) -> sources.onLie(it));
+    var filler = new GapFiller(reaching, committee, sources, goneMin, this, (it, _) -> sources.onLie(it));
     votersFiller = Optional.of(filler);
     return (source, frame) -> {
       try {
@@ -304,7 +304,7 @@ public final class KeptCuts {
 
   /** Whether a gap has never been given up. */
   boolean hasNewGap() {
-    return isArchive && firstNewGap().isPresent();
+    return firstNewGap().isPresent();
   }
 
   /** Asks for every cut that it may lack or lose, and has not given up. */

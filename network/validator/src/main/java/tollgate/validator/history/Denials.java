@@ -1,5 +1,6 @@
 package tollgate.validator.history;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import tollgate.protocol.Keeping;
 import tollgate.validator.peers.Census;
 
 /**
@@ -31,6 +33,7 @@ final class Denials {
   private final boolean needsAll;
   private final BitSet settled = new BitSet();
   private final BitSet denied = new BitSet();
+  private final BitSet sending = new BitSet();
   private final BitSet asked = new BitSet();
   private final BitSet askedLeavers = new BitSet();
   private final BitSet denyingLeavers = new BitSet();
@@ -74,6 +77,7 @@ final class Denials {
   /** It was silent, or lied. */
   void onFailure(int peer) {
     asked.set(peer);
+    sending.clear(peer);
     failures[peer]++;
     hopsByPeer.remove(peer);
   }
@@ -81,6 +85,7 @@ final class Denials {
   /** It was still sending when its turn ended. That is no failure, since it may only be slow. */
   void onOverrun(int peer) {
     asked.set(peer);
+    sending.set(peer);
     overruns++;
   }
 
@@ -138,8 +143,22 @@ final class Denials {
   }
 
   boolean areComplete(List<Integer> linked) {
-    return denied.cardinality() == census.size() - 1
-        || (isPruned() && linked.stream().noneMatch(this::mayYetServe));
+    return keeping(linked) == Keeping.GONE;
+  }
+
+  Keeping keeping(List<Integer> linked) {
+    int others = census.size() - 1;
+    List<Keeping.Word> words = new ArrayList<>();
+    denied.stream().forEach(_ -> words.add(new Keeping.Word(Keeping.GONE, needsAll)));
+    for (int peer : linked) {
+      if (mayYetServe(peer)) {
+        words.add(new Keeping.Word(sending.get(peer) ? Keeping.HAS : Keeping.NOT_YET, needsAll));
+      }
+    }
+    while (words.size() < others) {
+      words.add(new Keeping.Word(Keeping.NO_WORD, needsAll));
+    }
+    return Keeping.of(words, goneMin());
   }
 
   /** Forgets all but the answers that cannot change. */
@@ -150,12 +169,13 @@ final class Denials {
   }
 
   private boolean isPassedOver(int peer) {
-    return isPruned() && failures[peer] >= FAILURES_MAX;
+    return !needsAll && denied.cardinality() >= goneMin() && failures[peer] >= FAILURES_MAX;
   }
 
-  private boolean isPruned() {
-    return !needsAll
-        && settled.cardinality() >= Math.min(census.faultsMax() + 1, census.quorum() - 1)
-        && denied.cardinality() >= census.quorum() - 1;
+  /** Those who still seek the height may all be new, so a quorum needs an honest one that had it. */
+  private int goneMin() {
+    boolean isPruned =
+        settled.cardinality() >= Math.min(census.faultsMax() + 1, census.quorum() - 1);
+    return (isPruned ? census.quorum() : census.size()) - 1;
   }
 }

@@ -2,15 +2,34 @@ package tollgate.validator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.crypto.FakeSignatures;
 import tollgate.validator.peers.Census;
 
 class DenialsTest {
+  @ParameterizedTest
+  @MethodSource("tollgate.validator.history.KeepingCase#all")
+  void historyAnswersAsTheTableSays(KeepingCase row) {
+    Denials denials = new Denials(new Census(7, 2, 5), /* isMember= */ true, row.areNamed());
+    List<Integer> linked = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
+    for (int peer = 5; peer >= 0; peer--) {
+      switch (row.words().get(peer)) {
+        case HAS -> denials.onOverrun(peer);
+        case NOT_YET -> denials.onLack(peer, Lack.BEHIND, 0);
+        case GONE -> denials.onLack(peer, Lack.SETTLED, 0);
+        case NO_WORD -> linked.remove(peer);
+      }
+    }
+
+    assertThat(denials.keeping(linked)).isEqualTo(row.answer());
+  }
+
   /** The rest of seven are away. Those who seek may be joiners, each waiting for the others. */
   @ParameterizedTest
   @CsvSource({"3, 1, true", "4, 0, true", "2, 3, false", "3, 0, false", "0, 6, true"})
