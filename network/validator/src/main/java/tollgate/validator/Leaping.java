@@ -57,6 +57,7 @@ final class Leaping implements Leaper.Patient {
   void forget() {
     ahead = null;
     isJumpDue = false;
+    lasting.progress().setSaving(false);
   }
 
   /** Call it after each save. */
@@ -147,6 +148,7 @@ final class Leaping implements Leaper.Patient {
   @Override
   public void goOn() {
     isJumpDue = isMidway();
+    lasting.progress().setSaving(isJumpDue);
     jumpIfDue();
   }
 }

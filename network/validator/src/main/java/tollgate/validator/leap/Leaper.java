@@ -194,6 +194,7 @@ public final class Leaper {
 
   private boolean isWanted(long height) {
     return patient.mayLeap()
+        && !progress.isBehindForItsSave(height)
         && (progress.isOverdue(height) || (!isBusy() && patient.isFarBehind()));
   }
 

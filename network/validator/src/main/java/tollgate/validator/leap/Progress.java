@@ -2,6 +2,7 @@ package tollgate.validator.leap;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import tollgate.host.Loop;
 
@@ -46,6 +47,11 @@ public final class Progress {
   private boolean keepsLeaping;
   private long landedMicros = Long.MIN_VALUE;
 
+  /** How long its last landing took to save, or has taken. It is 0 again once it has caught up. */
+  private long saveMicros;
+
+  private OptionalLong savingSinceMicros = OptionalLong.empty();
+
   public Progress(Loop loop) {
     this.loop = loop;
   }
@@ -58,13 +64,31 @@ public final class Progress {
   public void tick(long networkHeight, long executedHeight) {
     long now = loop.nowMicros();
     heightByMicros.put(now, networkHeight);
-    Long needed = heightByMicros.floorKey(now - OVERDUE_MICROS);
+    timeSave();
+    Long needed = heightByMicros.floorKey(now - OVERDUE_MICROS - saveMicros);
     if (needed != null) {
       heightByMicros.headMap(needed).clear();
     }
     isTrailing &=
         executedHeight < heightKnownFor(CLOSE_MICROS)
             || now - leaptMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
+    saveMicros = isTrailing ? saveMicros : 0;
+  }
+
+  /** Says whether later cuts wait for a landing to be saved. */
+  public void setSaving(boolean isSaving) {
+    timeSave();
+    savingSinceMicros =
+        isSaving ? OptionalLong.of(savingSinceMicros.orElse(loop.nowMicros())) : OptionalLong.empty();
+  }
+
+  private void timeSave() {
+    savingSinceMicros.ifPresent(since -> saveMicros = loop.nowMicros() - since);
+  }
+
+  /** Whether another leap would take as long to save as it gains. In a stall no time is lost so. */
+  boolean isBehindForItsSave(long height) {
+    return saveMicros > 0 && !isStalled() && height >= heightKnownFor(OVERDUE_MICROS + saveMicros);
   }
 
   /** Whether it is level with the quorum, so that work which can wait holds no one up. */

@@ -127,10 +127,11 @@ final class Rig {
     return this;
   }
 
-  /** Asserts that a member has fetched so many snapshots, unless leaps have spared it some. */
+  /** Asserts that a member has fetched so many snapshots, or has leapt in the place of each. */
   void assertFetched(int member, long snapshots) {
+    long leaps = hasLeaps ? count(member, Count.LEAPS) : 0;
     assertThat(count(member, Count.SNAPSHOTS_FETCHED))
-        .isBetween(hasLeaps ? 0 : snapshots, snapshots);
+        .isBetween(Math.max(0, snapshots - leaps), snapshots);
   }
 
   IntStream members() {

@@ -3,36 +3,27 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.metrics.Count;
 
 /** A validator whose every sync is slow comes back from a pause. */
 final class SlowLandingTest {
+  /** Of its votes. */
   private static final long SYNC_MICROS = 390_000;
 
-  @Test
-  void itIsReadyAgainAndStopsLeaping() {
+  @ParameterizedTest
+  @ValueSource(longs = {390_000, 1_000_000})
+  void theWaitForOneLeapToBeSavedIsNoReasonForAnother(long syncMicros) {
     EpochRig rig = SkippedHeightsTest.network(390, 4);
-    Machine slow = readyAfterAPause(rig);
-    long leaps = slow.validator().metrics().of(Count.LEAPS);
+    Machine slow = readyAfterAPause(rig, syncMicros);
     rig.world.runFor(10 * SECOND);
-
-    assertThat(leaps).isPositive().isEqualTo(slow.validator().metrics().of(Count.LEAPS));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-save-causes-another-leap.md",
-      withExceptions = AssertionError.class)
-  void theWaitForOneLeapToBeSavedIsNoReasonForAnother() {
-    Machine slow = readyAfterAPause(SkippedHeightsTest.network(390, 4));
 
     assertThat(slow.validator().metrics().of(Count.LEAPS)).isOne();
   }
 
-  private static Machine readyAfterAPause(EpochRig rig) {
+  private static Machine readyAfterAPause(EpochRig rig, long syncMicros) {
     rig.payMicros = SECOND / 4;
     Machine slow = rig.at(3);
     Fuse fuse = new Fuse(Runnable::run);
@@ -40,7 +31,7 @@ final class SlowLandingTest {
     slow.start();
     rig.awaitEpoch(0);
     fuse.takeSyncs();
-    slow.loop().setResultMicros(_ -> fuse.takeSyncs() * SYNC_MICROS);
+    slow.loop().setResultMicros(_ -> fuse.takeSyncs() * syncMicros);
 
     slow.loop().pause();
     rig.cutOff.set(slow.key);

@@ -241,7 +241,7 @@ class StateOnDiskTest {
 
     rig.assertFetched(0, 1);
     assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED))
-        .isBetween(leaps ? 0L : 1L, MANY_PURSES * 40L / 500);
+        .isBetween(rig.count(0, Count.SNAPSHOTS_FETCHED), MANY_PURSES * 40L / 500);
   }
 
   @BothWays
