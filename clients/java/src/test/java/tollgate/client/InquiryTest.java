@@ -33,7 +33,8 @@ class InquiryTest {
   }
 
   private static Stream<String> rowsOf(String table) throws IOException {
-    return Files.readAllLines(Path.of(System.getProperty("tollgate.root"), "vectors", table + ".txt"))
+    return Files.readAllLines(
+            Path.of(System.getProperty("tollgate.root"), "vectors", table + ".txt"))
         .stream()
         .filter(it -> !it.isEmpty() && !it.startsWith("#"));
   }

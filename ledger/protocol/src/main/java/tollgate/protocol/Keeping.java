@@ -23,7 +23,9 @@ public enum Keeping {
   /** What one node has said. A named one is a keeper that the asker relies on. */
   public record Word(Keeping said, boolean isNamed) {}
 
-  /** A height is gone only if enough say so, every named keeper does, and no one may yet serve it. */
+  /**
+   * A height is gone only if enough say so, every named keeper does, and no one may yet serve it.
+   */
   public static Keeping of(List<Word> words, int goneMin) {
     if (count(words, HAS) > 0) {
       return HAS;

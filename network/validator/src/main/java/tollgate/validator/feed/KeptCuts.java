@@ -146,9 +146,11 @@ public final class KeptCuts {
     }
   }
 
-  private Network.Receiver beginFilling(Host reaching, int count, int goneMin, Committee committee) {
+  private Network.Receiver beginFilling(
+      Host reaching, int count, int goneMin, Committee committee) {
     Sources sources = new Sources(reaching, count);
-    var filler = new GapFiller(reaching, committee, sources, goneMin, this, (it, _) -> sources.onLie(it));
+    var filler =
+        new GapFiller(reaching, committee, sources, goneMin, this, (it, _) -> sources.onLie(it));
     votersFiller = Optional.of(filler);
     return (source, frame) -> {
       try {

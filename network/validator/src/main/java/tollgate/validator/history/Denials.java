@@ -172,7 +172,9 @@ final class Denials {
     return !needsAll && denied.cardinality() >= goneMin() && failures[peer] >= FAILURES_MAX;
   }
 
-  /** Those who still seek the height may all be new, so a quorum needs an honest one that had it. */
+  /**
+   * Those who still seek the height may all be new, so a quorum needs an honest one that had it.
+   */
   private int goneMin() {
     boolean isPruned =
         settled.cardinality() >= Math.min(census.faultsMax() + 1, census.quorum() - 1);

@@ -79,7 +79,9 @@ public final class Progress {
   public void setSaving(boolean isSaving) {
     timeSave();
     savingSinceMicros =
-        isSaving ? OptionalLong.of(savingSinceMicros.orElse(loop.nowMicros())) : OptionalLong.empty();
+        isSaving
+            ? OptionalLong.of(savingSinceMicros.orElse(loop.nowMicros()))
+            : OptionalLong.empty();
   }
 
   private void timeSave() {

@@ -22,7 +22,8 @@ public record KeepingCase(boolean areNamed, List<Keeping> words, Keeping answer)
   private static List<Keeping> wordsIn(String cell) {
     return Stream.of(cell.toUpperCase(Locale.ROOT).replace('-', '_').split(" ", -1))
         .map(it -> (it.contains("*") ? it : "1*" + it).split("\\*", -1))
-        .flatMap(it -> Collections.nCopies(Integer.parseInt(it[0]), Keeping.valueOf(it[1])).stream())
+        .flatMap(
+            it -> Collections.nCopies(Integer.parseInt(it[0]), Keeping.valueOf(it[1])).stream())
         .toList();
   }
 }
