@@ -12,6 +12,8 @@
 **Why there is no fix.** An honest archive in a crowd gives the same answers, for as long as the crowd lasts. A client that gives up on the liar after any time also gives up on that archive, and then [loses its receipts in silence](crowded-archive-is-skipped.md).
 Nothing certified says who is an archive, and a liar could be one. So we chose the error.
 
+To list the archives in the committee's file, and wait only for those, would skip every archive that is not listed. See [the one rule](../who-has-it.md).
+
 **An honest validator can do the same.** One that says `not-ready` or `internal` [is waited for too](archive-not-ready-is-skipped.md), for as long as it is catching up, filling or broken. To stop it ends that after 30 s.
 
 **Wider since 0.7.0.** `behind` counts as `busy` does, and single reads also end as `not-ready`. Otherwise an honest archive that is starting would be passed over.

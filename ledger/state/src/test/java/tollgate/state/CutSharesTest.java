@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
@@ -260,15 +262,16 @@ class CutSharesTest {
     assertThat(hoards).map(exchange::fate).containsOnly("EXECUTED");
   }
 
-  @Test
-  void aVastDepositHoldsUpNoSmallOne() {
-    exchange = new Exchange(SLOW, Exchange.FUEL, new Tariff(1, 256 << 10));
-    long ownUnits = exchange.dryRun(slowHoard(0, 0, 500)).surcharge().deposit();
+  /** From rules 9 on, it keeps its place until it has had its slices. */
+  @ParameterizedTest
+  @CsvSource({"RULES_8, 100, 0", "RULES_9, 500, 20"})
+  void aVastDepositHoldsUpNoSmallOne(Edition rules, int turns, int cuts) {
+    exchange = new Exchange(rules, SLOW, Exchange.FUEL, new Tariff(1, 256 << 10));
+    long ownUnits = exchange.dryRun(slowHoard(0, 0, turns)).surcharge().deposit();
     long restBytes = (239 << 10) - exchange.ledger.keptBytes() - ownUnits * Tariff.UNIT_BYTES;
-    CheckedCut.Entry vast = slowHoard(0, restBytes, 500);
+    CheckedCut.Entry vast = slowHoard(0, restBytes, turns);
     exchange.cut(vast);
-    // Until it has had its slices, and so lost its place.
-    IntStream.range(0, 20).forEach(_ -> exchange.cut());
+    IntStream.range(0, cuts).forEach(_ -> exchange.cut());
     CheckedCut.Entry small = hoard(1, 1);
     exchange.cut(small);
     assertThat(exchange.isAnswered(vast)).isFalse();

@@ -16,6 +16,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -55,10 +56,10 @@ class ServiceEndTest {
       }
       """;
 
-  private final Exchange exchange =
+  private Exchange exchange =
       new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
-  private final ServiceStory story = new ServiceStory(exchange);
-  private final long keptAtFirst = exchange.ledger.keptBytes();
+  private ServiceStory story = new ServiceStory(exchange);
+  private long keptAtFirst = exchange.ledger.keptBytes();
 
   @Test
   void aServiceThatEndsItselfTakesNoSecondCallFromTheSameBlock() {
@@ -451,21 +452,41 @@ class ServiceEndTest {
   }
 
   @Test
-  void aFloodOfTimersDelaysOnlyTheLaterCallsOfItsOwnService() {
+  void underRules8AFloodOfTimersDelaysNoCallAndNoOtherServicesTimer() {
+    exchange = new Exchange(Edition.RULES_8, Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+    story = new ServiceStory(exchange);
+    keptAtFirst = exchange.ledger.keptBytes();
+    Published flooded = floodBeside(story.deploy("quiet", ENDS + CLOCK));
+    Receipt call = story.call(3, "flooded.set(8, 0, ())", flooded);
+
+    assertThat(call.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(events()).contains("7").hasSizeLessThan(1000);
+    exchange.runOut();
+    assertThat(events()).hasSize(2004);
+    assertNothingIsLeft();
+  }
+
+  private Published floodBeside(Published quiet) {
     Published flooded = story.deploy("flooded", ENDS + CLOCK);
-    Published quiet = story.deploy("quiet", ENDS + CLOCK);
     for (int i = 0; i < 10; i++) {
       story.call(1, twoHundredTimes("flooded.set(0, 1100000, ())"), flooded);
     }
     story.call(2, "quiet.set(7, 1100010, ())", quiet);
     exchange.nowMs = 1_100_000;
+    return flooded;
+  }
+
+  @Test
+  void aFloodOfTimersDelaysOnlyTheLaterCallsOfItsOwnService() {
+    Published quiet = story.deploy("quiet", ENDS + CLOCK);
+    Published flooded = floodBeside(quiet);
     CheckedCut.Entry later = story.block(3, "flooded.set(8, 0, ())", flooded);
     CheckedCut.Entry elsewhere = story.block(3, "quiet.set(9, 1100100, ())", quiet);
     exchange.cut(later, elsewhere);
 
     assertThat(exchange.fate(elsewhere)).isEqualTo("EXECUTED");
     assertThat(exchange.isAnswered(later)).isFalse();
-    assertThat(events()).contains("7").hasSizeLessThan(1500);
+    assertThat(events()).contains("7").hasSizeLessThan(1100);
     exchange.runOut();
     assertThat(exchange.fate(later)).isEqualTo("EXECUTED");
     assertThat(events()).hasSize(2005);

@@ -70,7 +70,8 @@ public final class Progress {
       heightByMicros.headMap(needed).clear();
     }
     isTrailing &=
-        executedHeight < heightKnownFor(CLOSE_MICROS)
+        savingSinceMicros.isPresent()
+            || executedHeight < heightKnownFor(CLOSE_MICROS)
             || now - leaptMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
     saveMicros = isTrailing ? saveMicros : 0;
   }

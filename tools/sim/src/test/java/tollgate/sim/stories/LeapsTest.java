@@ -177,6 +177,28 @@ final class LeapsTest {
     assertThat(asks).isEmpty();
   }
 
+  /** It then cannot have the receipts that it owes, and must not skip them. */
+  @Test
+  void withNoReceiptsFromAnyoneItStillServesAndDeniesNothing() {
+    rig.payFor(12);
+    rig.kill(3);
+    rig.payFor(10);
+    Hash id = rig.deploy(0, rig.payment()).receipt().id();
+    rig.payFor(50);
+    rig.members()
+        .limit(3)
+        .forEach(it -> rig.lie(it, said -> said instanceof Message.HistorySlice ? null : said));
+    rig.start(3);
+    rig.await("it serves", () -> rig.at(3).phase().whyClosed().isEmpty());
+
+    Answer<Findings> early = rig.result(answer -> rig.at(3).intents(List.of(id), answer));
+    if (early instanceof Answer.Given<Findings>(var findings)) {
+      assertThat(findings.byId().get(id)).isInstanceOf(Found.class);
+    }
+    rig.members().limit(3).forEach(it -> rig.lie(it, said -> said));
+    rig.assertHasAllSaved(3);
+  }
+
   @Test
   void whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers() {
     rig.payFor(12);
@@ -198,6 +220,8 @@ final class LeapsTest {
                             : said));
     rig.start(3);
     rig.await("it serves", () -> rig.at(3).phase() == Phase.FILLING);
+    assertThat(rig.count(3, Count.LEAPS)).isPositive();
+    assertThat(rig.count(3, Count.SNAPSHOTS_FETCHED)).isZero();
     Answer<Findings> early = rig.result(answer -> rig.at(3).intents(List.of(id), answer));
     assertThat(early).isInstanceOf(Answer.Withheld.class);
 
