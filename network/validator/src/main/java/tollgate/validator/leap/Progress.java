@@ -23,6 +23,9 @@ public final class Progress {
   /** If it keeps leaping, it must first go this long without, since a leap brings anyone close. */
   private static final long TRIAL_MICROS = 2_000_000;
 
+  /** And it may have lost only this part of that time, or it is merely falling behind slowly. */
+  private static final int TRIAL_PER_LOSS = 6;
+
   /** Cold code gets quick only by running, so for this long it tries again after every leap. */
   private static final long WARMING_MICROS = 40_000_000;
 
@@ -69,9 +72,11 @@ public final class Progress {
     if (needed != null) {
       heightByMicros.headMap(needed).clear();
     }
+    long closeMicros =
+        keepsLeaping ? Math.min(CLOSE_MICROS, (now - leaptMicros) / TRIAL_PER_LOSS) : CLOSE_MICROS;
     isTrailing &=
         savingSinceMicros.isPresent()
-            || executedHeight < heightKnownFor(CLOSE_MICROS)
+            || executedHeight < heightKnownFor(closeMicros)
             || now - leaptMicros <= (keepsLeaping ? TRIAL_MICROS : 0);
     saveMicros = isTrailing ? saveMicros : 0;
   }
