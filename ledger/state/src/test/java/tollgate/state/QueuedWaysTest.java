@@ -123,7 +123,8 @@ class QueuedWaysTest {
     assertThat(exchange.isAnswered(call)).isFalse();
     assertThat(output()).isEqualTo(rules == Edition.RULES_8 ? List.of("0") : List.of());
     exchange.runOut();
-    assertThat(output()).isEqualTo(rules == Edition.RULES_8 ? List.of("0", "1") : List.of("1", "0"));
+    assertThat(output())
+        .isEqualTo(rules == Edition.RULES_8 ? List.of("0", "1") : List.of("1", "0"));
   }
 
   @Test

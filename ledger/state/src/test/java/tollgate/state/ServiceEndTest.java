@@ -56,8 +56,7 @@ class ServiceEndTest {
       }
       """;
 
-  private Exchange exchange =
-      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+  private Exchange exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
   private ServiceStory story = new ServiceStory(exchange);
   private long keptAtFirst = exchange.ledger.keptBytes();
 
@@ -453,7 +452,8 @@ class ServiceEndTest {
 
   @Test
   void underRules8AFloodOfTimersDelaysNoCallAndNoOtherServicesTimer() {
-    exchange = new Exchange(Edition.RULES_8, Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+    exchange =
+        new Exchange(Edition.RULES_8, Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
     story = new ServiceStory(exchange);
     keptAtFirst = exchange.ledger.keptBytes();
     Published flooded = floodBeside(story.deploy("quiet", ENDS + CLOCK));
