@@ -38,3 +38,8 @@ These are counted from the code. The time to return has not been measured beside
 ## What was tried on it
 
 `PowerCutsTest` cut the power at each of a leap's 18 writes and a handover's 23, at every second write of a recovery and at every third of a fetch: on that validator, another, a quorum and all, and again as they came back. None of the 318 runs failed. On 0.8.0, one of 15 runs of the leap lost a receipt, and all 8 of the recovery failed.
+
+## What a long queue costs a leap
+
+Each leap opens the engine anew, which reads every queued deployment. On a ledger in memory that took 0.8 ms of CPU with no queue, 86 ms with 10,000 and 317 ms with 32,000 (the best of eight, on a busy machine). So a leap still gains against its 1.5 s, until about 150,000 wait.
+It was left. A fix would make only the leap's changes in the old queue, and would be a second way to build it, which must agree with the first or the validator drifts.
