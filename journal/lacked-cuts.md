@@ -19,6 +19,11 @@ The archive's survey, scrub, rescue and filler now run on every node, and the vo
 
 These were judged by argument, and not built side by side.
 
+## What it costs
+
+Four real validators took 50 payments a second on seven quiet cores, and each in turn got an empty disk. Two logs were read: the cuts of about 950 heights came within 0.8 and 1.0 s of the start of serving, and `ready` with them. No intent was lost.
+With about eight runnable threads to a core, a first try found the second new disk still `filling` after 100 s, for receipts or for cuts. An hour of heights, and full load, were not measured. A page has at most 32 cuts, and takes a round trip and two syncs.
+
 ## What went wrong on the way
 
 - A new disk copies its cuts to the log at once, and not when they have aged. Otherwise it would know of no gap for a minute, in which every other disk could go.
