@@ -34,6 +34,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
 
     final Hash[] leaves;
     final Hash[] programs;
+    final long[] largestCredits;
 
     // Where each begins, and where the last ends.
     final int[] starts;
@@ -47,6 +48,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     Run(int count) {
       leaves = new Hash[count];
       programs = new Hash[count];
+      largestCredits = new long[count];
       starts = new int[count + 1];
       keyStarts = new int[count + 1];
       keys = new long[5 * WORDS * count];
@@ -55,6 +57,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     void note(int index, Receipt receipt, Hash leaf, int sizeBytes) {
       leaves[index] = leaf;
       programs[index] = receipt.program();
+      largestCredits[index] = largestCreditIfUsual(receipt);
       starts[index + 1] = starts[index] + sizeBytes;
       List<Hash> topics = Topics.of(receipt);
       int at = keyStarts[index];
@@ -168,6 +171,26 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   public Hash idOf(int index) {
     Run run = runOf(index);
     return Hash.read(run.keys, run.keyStarts[index % RECEIPTS_IN_A_RUN]);
+  }
+
+  /** Whether it ran to its end, final and within its own bound, and credited no purse more. */
+  public boolean isUsual(int index, long creditMax) {
+    long largest = runOf(index).largestCredits[index % RECEIPTS_IN_A_RUN];
+    return largest >= 0 && largest <= creditMax;
+  }
+
+  private static long largestCreditIfUsual(Receipt receipt) {
+    if (!receipt.status().isFinal()
+        || receipt.refusal() != null
+        || receipt.reductions() > receipt.bound()) {
+      return -1;
+    }
+    long largest = 0;
+    List<Amount> credits = receipt.movements().credits();
+    for (int i = 0; i < credits.size(); i++) {
+      largest = Math.max(largest, credits.get(i).tokens());
+    }
+    return largest;
   }
 
   /** Shows each one's id and then its {@link Topics}, with its index. */

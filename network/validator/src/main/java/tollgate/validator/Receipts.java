@@ -253,9 +253,10 @@ public final class Receipts {
 
   void onCertified(CertifiedCut cut) {
     long height = cut.record().height();
-    EncodedReceipts receipts = EncodedReceipts.of(cut.record().receipts(), Workers.NONE);
-    CutRecord flat = cut.record().withReceipts(receipts.withoutObjects());
-    fresh.put(height, new CertifiedCut(flat, List.of(), cut.receiptTree(), cut.certified()));
+    EncodedReceipts receipts = receiptsOf(cut);
+    CutRecord record = cut.record().withReceipts(receipts.withoutObjects());
+    CertifiedCut flat = new CertifiedCut(record, List.of(), cut.receiptTree(), cut.certified());
+    fresh.put(height, flat);
     fresh.keySet().removeIf(older -> older <= height - FRESH_CUTS);
     List<Hash> ids = new ArrayList<>(BATCH);
     for (int from = 0; from < receipts.size(); from += BATCH) {
@@ -265,7 +266,7 @@ public final class Receipts {
       }
       recent.prefetch(ids, id -> id);
       for (int i = 0; i < ids.size(); i++) {
-        onCertified(ids.get(i), cut, receipts, from + i);
+        onCertified(ids.get(i), flat, receipts, from + i);
       }
     }
     stopHoldingFor(height);
@@ -276,28 +277,45 @@ public final class Receipts {
     int row = recent.open(id);
     recent.set(row, HEIGHT, cut.record().height());
     recent.set(row, INDEX, index);
-    if (isAwaited(id) && receipts.get(index).status().isFinal()) {
-      EncodedProof proof = EncodedProof.of(receipts, index, cut.receiptTree(), cut.certified());
-      Consumer<Consumer<CertifiedReceipt>> tell =
-          each -> {
-            if (each instanceof Waiter waiter) {
-              waiter.onEncoded(proof);
-            } else {
-              each.accept(cut.receipt(index));
-            }
-          };
-      deliver(id, ReceiptForm.FULL, tell);
+    if (isAwaited(id) && isFinal(receipts, index)) {
+      deliver(id, cut, index);
     }
+  }
+
+  private static boolean isFinal(EncodedReceipts receipts, int index) {
+    return receipts.isUsual(index, Long.MAX_VALUE) || receipts.get(index).status().isFinal();
+  }
+
+  private static EncodedReceipts receiptsOf(CertifiedCut cut) {
+    return EncodedReceipts.of(cut.record().receipts(), Workers.NONE);
+  }
+
+  private void deliver(Hash id, CertifiedCut cut, int index) {
+    EncodedProof proof =
+        EncodedProof.of(receiptsOf(cut), index, cut.receiptTree(), cut.certified());
+    deliver(
+        id,
+        ReceiptForm.FULL,
+        each -> {
+          if (each instanceof Waiter waiter) {
+            waiter.onEncoded(proof);
+          } else {
+            each.accept(proof.decode());
+          }
+        });
   }
 
   /**
    * A receipt that awaits its certificate will come unasked, and a vain search reads every index.
    */
   void searchHistoryFor(Hash id) {
-    Optional<CertifiedReceipt> atHand = freshReceiptOf(id);
-    if (atHand.isPresent()) {
+    int row = recent.find(id);
+    CertifiedCut cut = row == RecentRows.ABSENT ? null : fresh.get(recent.get(row, HEIGHT));
+    int index = cut == null ? 0 : (int) recent.get(row, INDEX);
+    // History would read its cut back, and hash some of that cut's receipts again.
+    if (cut != null && isFinal(receiptsOf(cut), index)) {
       sought.remove(id);
-      loop.after(0, () -> deliverIfFinal(atHand.get()));
+      loop.after(0, () -> deliver(id, cut, index));
     } else if (isAwaited(id) && !certifier.hasUncertified(id)) {
       unsearched.add(id);
       sought.add(id);
@@ -305,14 +323,6 @@ public final class Receipts {
     } else {
       sought.remove(id);
     }
-  }
-
-  /** History would read its cut back, and hash all of that cut's receipts again. */
-  private Optional<CertifiedReceipt> freshReceiptOf(Hash id) {
-    int row = recent.find(id);
-    return Optional.ofNullable(row == RecentRows.ABSENT ? null : fresh.get(recent.get(row, HEIGHT)))
-        .map(cut -> cut.receipt((int) recent.get(row, INDEX)))
-        .filter(proof -> proof.receipt().status().isFinal());
   }
 
   /** A few at a time, so that none is lost to a full queue, or made for one who has left. */

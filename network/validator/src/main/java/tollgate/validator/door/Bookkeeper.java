@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.host.Loop;
 import tollgate.protocol.Amount;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Packed;
 import tollgate.protocol.Receipt;
 import tollgate.state.Dropped;
@@ -97,11 +98,11 @@ final class Bookkeeper {
     gate.clear();
   }
 
-  void onExecuted(Executed cut) {
+  void onExecuted(Executed cut, EncodedReceipts receipts) {
     enterArrived();
     gate.shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
     gate.onRun(cut.height(), cut.times().finalMicros());
-    Review review = new Review(cut);
+    Review review = new Review(cut, receipts);
     gate.clock.holdFor(review::takeAll);
     weigh(List.copyOf(review.loaded));
   }
@@ -113,6 +114,8 @@ final class Bookkeeper {
   private final class Review {
     final Set<Hash> loaded = new LinkedHashSet<>();
     private final Executed cut;
+    private final EncodedReceipts receipts;
+    private final List<Hash> ids = new ArrayList<>(BATCH);
     private final List<Claim> landed = new ArrayList<>(BATCH);
     private final long[] wakingCosts = new long[BATCH];
     private int landedCount;
@@ -122,15 +125,15 @@ final class Bookkeeper {
     private final Set<Hash> overdrawn = new HashSet<>();
     private final Map<Hash, Integer> unjudged;
 
-    Review(Executed cut) {
+    Review(Executed cut, EncodedReceipts receipts) {
+      this.receipts = receipts;
       this.cut = cut;
       this.unjudged = unjudgedIn(cut);
     }
 
     void takeAll() {
-      List<Receipt> receipts = cut.applied().receipts();
       for (int from = 0; from < receipts.size(); from += BATCH) {
-        takeReceipts(receipts.subList(from, Math.min(receipts.size(), from + BATCH)));
+        takeReceipts(from, Math.min(receipts.size(), from + BATCH));
       }
       int entryCount = 0;
       long work = 0;
@@ -148,10 +151,14 @@ final class Bookkeeper {
       }
     }
 
-    private void takeReceipts(List<Receipt> receipts) {
-      gate.prefetch(receipts, Receipt::id);
-      for (Receipt receipt : receipts) {
-        take(receipt);
+    private void takeReceipts(int from, int to) {
+      ids.clear();
+      for (int i = from; i < to; i++) {
+        ids.add(receipts.idOf(i));
+      }
+      gate.prefetch(ids, id -> id);
+      for (int i = from; i < to; i++) {
+        take(ids.get(i - from), i);
       }
       gate.shares.prefetch(landed, Claim::payer);
       for (int i = 0; i < landed.size(); i++) {
@@ -159,6 +166,23 @@ final class Bookkeeper {
       }
       landedCount += landed.size();
       landed.clear();
+    }
+
+    /** The usual receipt's objects are not read. They have left the cache. */
+    private void take(Hash id, int index) {
+      boolean isUsual = receipts.isUsual(index, gate.shares.smallCreditMax());
+      if (!isUsual || !tryToLand(id, 0)) {
+        take(receipts.get(index));
+      }
+    }
+
+    private boolean tryToLand(Hash id, long wakingCost) {
+      Claim claim = gate.tryToLand(id, cut.height());
+      if (claim != null) {
+        wakingCosts[landed.size()] = wakingCost;
+        landed.add(claim);
+      }
+      return claim != null;
     }
 
     private void take(Receipt receipt) {
@@ -170,13 +194,9 @@ final class Bookkeeper {
         gate.shares.onReceived(credits.get(i).purse(), credits.get(i).tokens());
       }
       boolean hasRun = receipt.refusal() == null;
-      Claim claim =
-          hasRun && receipt.status() != Receipt.Status.FOLLOW_UP
-              ? gate.tryToLand(receipt.id(), cut.height())
-              : null;
-      if (claim != null) {
-        wakingCosts[landed.size()] = Cost.ofWaking(receipt);
-        landed.add(claim);
+      if (hasRun
+          && receipt.status() != Receipt.Status.FOLLOW_UP
+          && tryToLand(receipt.id(), Cost.ofWaking(receipt))) {
         return;
       }
       gate.onDequeued(receipt.id(), cut.height());

@@ -10,12 +10,13 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Intent;
-import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Dropped;
 import tollgate.state.Ledger;
@@ -201,13 +202,13 @@ public final class Lane {
   }
 
   public void onExecuted(Executed cut) {
-    bookkeeper.onExecuted(cut);
+    EncodedReceipts receipts = EncodedReceipts.of(cut.applied().receipts(), Workers.NONE);
+    bookkeeper.onExecuted(cut, receipts);
     orphans.onExecuted(cut, place);
     passedOver.onCut(mempool.size() == 0 || cut.hasBlockOf(self), cut.times().finalMicros());
     Consumer<Pending> judged = pending -> onJudged(pending, cut);
-    List<Receipt> receipts = cut.applied().receipts();
     for (int i = 0; i < receipts.size() && mempool.size() > 0; i++) {
-      ifPending(receipts.get(i).id(), judged);
+      ifPending(receipts.idOf(i), judged);
     }
     for (CheckedBlock block : cut.blocks()) {
       if (block.lane() == self) {

@@ -99,8 +99,13 @@ final class Shares {
     payers.setDouble(open(payer), STAKE_PAST_AVERAGE, Math.max(0, settled) / averageBalance - 1);
   }
 
+  /** A credit up to this weighs no more than a run, and is not remembered. */
+  long smallCreditMax() {
+    return (long) (averageBalance / RUNS_PER_WEIGHT);
+  }
+
   void onReceived(Hash purse, long tokens) {
-    if (tokens > averageBalance / RUNS_PER_WEIGHT) {
+    if (tokens > smallCreditMax()) {
       received.getOrAdd(purse, () -> new DecayingSum(MEMORY_MICROS)).add(tokens, clock.nowMicros());
     }
   }
