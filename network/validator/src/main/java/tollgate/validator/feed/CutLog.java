@@ -41,7 +41,6 @@ final class CutLog {
 
   private final Disk disk;
   private final boolean isArchive;
-  private final Predicate<Cut> isCertified;
   private final NavigableSet<Long> firstHeights = new TreeSet<>();
   private final DamagedFiles damaged;
   private final Writer top = new Writer();
@@ -73,7 +72,6 @@ final class CutLog {
   CutLog(Disk disk, boolean isArchive, Predicate<Cut> isCertified) {
     this.disk = disk;
     this.isArchive = isArchive;
-    this.isCertified = isCertified;
     this.damaged = new DamagedFiles(disk, isCertified);
   }
 
