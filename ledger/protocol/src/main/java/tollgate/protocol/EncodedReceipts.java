@@ -1,6 +1,7 @@
 package tollgate.protocol;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +23,7 @@ import tollgate.codec.Workers;
 public final class EncodedReceipts extends AbstractList<Receipt> implements RandomAccess {
   private static final int RECEIPTS_IN_A_RUN = 32;
   private static final int USUAL_BYTES_MAX = 448;
+  private static final int USUAL_KEYS_MAX = 7;
 
   private final @Nullable List<Receipt> receipts;
   private final Run[] runs;
@@ -51,15 +53,17 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
       largestCredits = new long[count];
       starts = new int[count + 1];
       keyStarts = new int[count + 1];
-      keys = new long[5 * WORDS * count];
+      keys = new long[USUAL_KEYS_MAX * WORDS * count];
     }
 
-    void note(int index, Receipt receipt, Hash leaf, int sizeBytes) {
+    /** {@code topics} is any list that it may use. */
+    void note(int index, Receipt receipt, Hash leaf, int sizeBytes, List<Hash> topics) {
       leaves[index] = leaf;
       programs[index] = receipt.program();
       largestCredits[index] = largestCreditIfUsual(receipt);
       starts[index + 1] = starts[index] + sizeBytes;
-      List<Hash> topics = Topics.of(receipt);
+      topics.clear();
+      Topics.addTo(topics, receipt);
       int at = keyStarts[index];
       keyStarts[index + 1] = at + WORDS * (1 + topics.size());
       if (keyStarts[index + 1] > keys.length) {
@@ -100,6 +104,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     this.receipts = Arrays.asList(read);
     this.runs = runsFor(read.length);
     this.size = read.length;
+    List<Hash> topics = new ArrayList<>();
     for (int number = 0; number < runs.length; number++) {
       Run run = new Run(countIn(number));
       int start = in.position();
@@ -107,7 +112,8 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
         int from = in.position();
         Receipt receipt = Receipt.decode(in);
         read[number * RECEIPTS_IN_A_RUN + i] = receipt;
-        run.note(i, receipt, in.hashSince(from, ReceiptTree.LEAF_TAG), in.position() - from);
+        run.note(
+            i, receipt, in.hashSince(from, ReceiptTree.LEAF_TAG), in.position() - from, topics);
       }
       run.bytes = Arrays.copyOfRange(encoded, start, in.position());
       runs[number] = run;
@@ -240,10 +246,11 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     Run run = new Run(countIn(number));
     Encoder out = new Encoder(USUAL_BYTES_MAX * run.leaves.length);
     Encoder leaf = new Encoder(USUAL_BYTES_MAX);
+    List<Hash> topics = new ArrayList<>();
     for (int i = 0; i < run.leaves.length; i++) {
       Receipt receipt = all.get(number * RECEIPTS_IN_A_RUN + i);
       Hash hash = receipt.encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
-      run.note(i, receipt, hash, leaf.size() - 1);
+      run.note(i, receipt, hash, leaf.size() - 1, topics);
       leaf.writeTo((bytes, length) -> out.raw(bytes, 1, length - 1));
     }
     out.writeTo((bytes, _) -> run.bytes = bytes);

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 import tollgate.kernel.Leg;
 
 /** Which {@link Leg}s a receipt stores, and which it leaves to be read from its sums. */
@@ -36,7 +35,7 @@ public final class Legs {
 
   /** The same under rules 6, which take a payment's last home at its word, and leave legs out. */
   public static Receipt addSomeTo(Receipt receipt, List<Leg> ofWork) {
-    HashIndex purses = receipt.movements().purses();
+    NumberedPurses purses = receipt.movements().purses();
     List<Leg> legs = concerning(receipt, purses, ofWork);
     long turnover = 0;
     for (Leg leg : legs) {
@@ -52,7 +51,7 @@ public final class Legs {
     return storing(legs, receipt);
   }
 
-  private static List<Leg> concerning(Receipt receipt, HashIndex purses, List<Leg> ofWork) {
+  private static List<Leg> concerning(Receipt receipt, NumberedPurses purses, List<Leg> ofWork) {
     List<Hash> assets = MovementNotes.idsOf(receipt.movements().assets());
     List<Leg> legs = new ArrayList<>(ofWork.size());
     for (Leg leg : ofWork) {
@@ -91,7 +90,7 @@ public final class Legs {
     if (payer == null || charge.held() > 0) {
       return null;
     }
-    HashIndex purses = new HashIndex(sums.debits().size() + sums.credits().size());
+    NumberedPurses purses = new NumberedPurses(sums.debits().size() + sums.credits().size());
     long[] gains = new long[sums.debits().size() + sums.credits().size()];
     addTo(gains, purses, sums.debits(), -1);
     addTo(gains, purses, sums.credits(), 1);
@@ -129,7 +128,7 @@ public final class Legs {
     return legs;
   }
 
-  private static void addTo(long[] gains, HashIndex purses, List<Amount> amounts, int sign) {
+  private static void addTo(long[] gains, NumberedPurses purses, List<Amount> amounts, int sign) {
     for (int i = 0; i < amounts.size(); i++) {
       gains[purses.number(amounts.get(i).purse())] += sign * amounts.get(i).tokens();
     }

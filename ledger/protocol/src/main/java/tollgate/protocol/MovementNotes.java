@@ -7,7 +7,6 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Leg;
 
@@ -40,7 +39,7 @@ final class MovementNotes {
     if (legs == null) {
       return NO_TEXT;
     }
-    HashIndex purses = movements.purses();
+    NumberedPurses purses = movements.purses();
     List<Hash> assets = idsOf(movements.assets());
     Encoder out = new Encoder(48).list(movements.assets(), AssetFlow::encode).nat(legs.size());
     for (int i = 0; i < legs.size(); i++) {
@@ -93,12 +92,12 @@ final class MovementNotes {
   private static Movements read(Decoder in, Movements sums) {
     List<AssetFlow> flows = in.list(in.remaining(), AssetFlow::decode);
     Movements all = new Movements(sums.debits(), sums.credits(), sums.burnt(), flows);
-    List<Hash> purses = all.purses();
+    NumberedPurses purses = all.purses();
     List<Hash> assets = idsOf(flows);
     return all.withLegs(in.list(in.remaining(), _ -> readLeg(in, assets, purses)));
   }
 
-  private static Leg readLeg(Decoder in, List<Hash> assets, List<Hash> purses) {
+  private static Leg readLeg(Decoder in, List<Hash> assets, NumberedPurses purses) {
     Leg.Kind kind = in.tag(KINDS);
     Hash asset = assets.get(in.natUpTo(assets.size() - 1));
     Hash purse = readPurse(in, purses);
@@ -106,12 +105,12 @@ final class MovementNotes {
     return new Leg(kind, asset, purse, payee, in.signed());
   }
 
-  private static Hash readPurse(Decoder in, List<Hash> purses) {
+  private static Hash readPurse(Decoder in, NumberedPurses purses) {
     int place = in.natUpTo(purses.size());
     return place == 0 ? in.hash() : purses.get(place - 1);
   }
 
-  private static void writePurse(Hash purse, HashIndex purses, Encoder out) {
+  private static void writePurse(Hash purse, NumberedPurses purses, Encoder out) {
     int place = Math.max(0, purses.find(purse) + 1);
     out.nat(place);
     if (place == 0) {

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 import tollgate.kernel.Leg;
 
 /**
@@ -52,8 +51,12 @@ public record Movements(
   }
 
   /** Each purse that is debited or credited, in the order in which the flows first name them. */
-  HashIndex purses() {
-    HashIndex purses = new HashIndex(debits.size() + credits.size());
+  NumberedPurses purses() {
+    int countMax = debits.size() + credits.size();
+    for (int i = 0; i < assets.size(); i++) {
+      countMax += assets.get(i).debits().size() + assets.get(i).credits().size();
+    }
+    NumberedPurses purses = new NumberedPurses(countMax);
     number(debits, purses);
     number(credits, purses);
     for (int i = 0; i < assets.size(); i++) {
@@ -63,7 +66,7 @@ public record Movements(
     return purses;
   }
 
-  private static void number(List<Amount> amounts, HashIndex purses) {
+  private static void number(List<Amount> amounts, NumberedPurses purses) {
     for (int i = 0; i < amounts.size(); i++) {
       purses.number(amounts.get(i).purse());
     }

@@ -18,10 +18,15 @@ public final class Topics {
    * names.
    */
   public static List<Hash> of(Receipt receipt) {
-    List<Hash> topics = apartFromAssets(receipt);
-    for (AssetFlow flow : receipt.movements().assets()) {
-      topics.add(flow.asset());
-      topics.addAll(flow.changes().keySet());
+    return addTo(new ArrayList<>(), receipt);
+  }
+
+  static List<Hash> addTo(List<Hash> topics, Receipt receipt) {
+    addApartFromAssets(topics, receipt);
+    List<AssetFlow> flows = receipt.movements().assets();
+    for (int i = 0; i < flows.size(); i++) {
+      topics.add(flows.get(i).asset());
+      topics.addAll(flows.get(i).changes().keySet());
     }
     if (receipt.refusal() instanceof Refusal.ShortOfAsset refusal) {
       topics.add(refusal.purse());
@@ -33,7 +38,10 @@ public final class Topics {
 
   /** Those that a client sees which knows nothing of assets. */
   public static List<Hash> apartFromAssets(Receipt receipt) {
-    List<Hash> topics = new ArrayList<>();
+    return addApartFromAssets(new ArrayList<>(), receipt);
+  }
+
+  private static List<Hash> addApartFromAssets(List<Hash> topics, Receipt receipt) {
     addPurses(receipt.movements().debits(), topics);
     addPurses(receipt.movements().credits(), topics);
     List<Effects.Event> events = receipt.effects().events();

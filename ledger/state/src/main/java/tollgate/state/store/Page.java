@@ -344,7 +344,8 @@ final class Page extends Node {
 
   /** The page itself, or if it is too heavy, branches over pages that are not. */
   Node fitted() {
-    if (length <= WEIGHT_MAX / 2 && childCount() == 0) {
+    // No entry weighs more than it takes, unless it has a child.
+    if (length <= WEIGHT_MAX && childCount() == 0) {
       return this;
     }
     long summary = summary();
