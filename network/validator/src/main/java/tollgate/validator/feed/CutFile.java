@@ -142,8 +142,13 @@ final class CutFile implements AutoCloseable {
   }
 
   void append(List<byte[]> cuts, int deflation) {
-    byte[] plain = Encoder.bytesOf(out -> out.list(cuts, (it, to) -> to.bytes(it)));
-    places.add(new Place(file.append(Deflation.pack(plain, deflation)), endHeight() + cuts.size()));
+    List<byte[]> list = new ArrayList<>(List.of(Encoder.bytesOf(out -> out.nat(cuts.size()))));
+    for (byte[] cut : cuts) {
+      list.add(Encoder.bytesOf(out -> out.nat(cut.length)));
+      list.add(cut);
+    }
+    long offset = file.appendAll(1, (out, _) -> Deflation.pack(list, deflation, out))[0];
+    places.add(new Place(offset, endHeight() + cuts.size()));
   }
 
   /** The chunk with a height that is not below the first. */

@@ -1,24 +1,26 @@
 package tollgate.validator.files;
 
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 
 /** Compression of what a node has written itself, and reads back under a checksum. */
 public final class Deflation {
+  private static final ThreadLocal<byte[]> SPARE =
+      ThreadLocal.withInitial(() -> new byte[64 << 10]);
+
   private Deflation() {}
 
-  /** {@code level} is a {@link Deflater}'s. */
-  public static byte[] pack(byte[] plain, int level) {
+  /** Adds some arrays, packed as one. {@code level} is a {@link Deflater}'s. */
+  public static void pack(List<byte[]> plain, int level, Encoder out) {
     try (Packer packer = new Packer(level)) {
-      return packer.pack(plain);
+      packer.pack(plain, out);
     }
   }
 
@@ -31,17 +33,20 @@ public final class Deflation {
       this.level = level;
     }
 
-    public byte[] pack(byte[] plain) {
+    public void pack(List<byte[]> plain, Encoder out) {
       deflater = deflater == null ? new Deflater(level) : deflater;
       deflater.reset();
-      ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.length);
-      try (var out =
-          new DeflaterOutputStream(packed, deflater, Math.clamp(plain.length, 64, 16 << 10))) {
-        out.write(plain);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      byte[] spare = SPARE.get();
+      for (byte[] part : plain) {
+        deflater.setInput(part);
+        while (!deflater.needsInput()) {
+          out.raw(spare, 0, deflater.deflate(spare));
+        }
       }
-      return packed.toByteArray();
+      deflater.finish();
+      while (!deflater.finished()) {
+        out.raw(spare, 0, deflater.deflate(spare));
+      }
     }
 
     @Override

@@ -127,7 +127,7 @@ final class Groups {
     try (Deflation.Packer packer = new Deflation.Packer(Deflater.BEST_SPEED)) {
       for (int i = 0; i < tops.size(); i++) {
         if (packs) {
-          out.raw(packer.pack(writeGroup(all, i, new Encoder(8 << 10)).toArray()));
+          packer.pack(List.of(writeGroup(all, i, new Encoder(8 << 10)).toArray()), out);
         } else {
           writeGroup(all, i, out);
         }

@@ -156,17 +156,19 @@ final class Volume {
               } else if (Groups.suit(record)) {
                 Groups.writeFrame(record, mayPack, out);
               } else {
-                out.raw(inOnePiece(record, mayPack));
+                writeInOnePiece(record, mayPack, out);
               }
             });
     return note(record, offsets[0], file.size());
   }
 
-  private static byte[] inOnePiece(CutRecord record, boolean mayPack) {
+  private static void writeInOnePiece(CutRecord record, boolean mayPack, Encoder out) {
     byte[] receipts = Encoder.bytesOf(record::encodeReceipts);
-    return mayPack && record.receipts().size() > 1 && receipts.length <= PACKED_BYTES_MAX
-        ? new Encoder().raw(PACKED).raw(Deflation.pack(receipts, Deflater.BEST_SPEED)).toArray()
-        : receipts;
+    if (mayPack && record.receipts().size() > 1 && receipts.length <= PACKED_BYTES_MAX) {
+      Deflation.pack(List.of(receipts), Deflater.BEST_SPEED, out.raw(PACKED));
+    } else {
+      out.raw(receipts);
+    }
   }
 
   /** Those that may have a receipt with this id or topic, rising. */
