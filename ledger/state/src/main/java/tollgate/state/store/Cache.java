@@ -1,7 +1,10 @@
 package tollgate.state.store;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 
 /**
  * Loads the writer's nodes, and evicts those not used lately, by a clock that goes round. Once it
@@ -15,13 +18,17 @@ final class Cache extends Sweep {
   /** A full cache keeps one in so many of the pages that it loads, and so soon has any hot one. */
   private static final int ADMISSION_ODDS = 16;
 
+  private record Visit(Section section, Hash key) {}
+
   final Shortcuts shortcuts = new Shortcuts();
 
   private final Storage storage;
 
   // Threads may load at once, each in its own subtree. A race on this only moves the odds.
   private int pagesLoaded;
-  private boolean hasVisitors;
+
+  /** A key of each page that is a visitor, or has one as a child. */
+  private final Queue<Visit> visits = new ConcurrentLinkedQueue<>();
 
   /** The memory of all loaded nodes below the writer's root. */
   private final AtomicLong bytes = new AtomicLong();
@@ -78,10 +85,10 @@ final class Cache extends Sweep {
               && !(child instanceof Branch)
               && ++pagesLoaded % ADMISSION_ODDS != 0;
       if (child.isVisitor) {
-        hasVisitors = true;
+        Page page = (Page) (child instanceof Page ? child : parent);
+        visits.add(new Visit(page.section, page.keyAt(0)));
       }
     }
-    parent.usedChildren |= (short) (1 << index);
     return child;
   }
 
@@ -93,9 +100,8 @@ final class Cache extends Sweep {
   /** Evicts down to the limit. No hash may be stale. */
   void trim(Branch root) {
     shortcuts.fit(root, storage.cacheBytes());
-    if (hasVisitors) {
-      dismissVisitors(root);
-      hasVisitors = false;
+    for (Visit visit = visits.poll(); visit != null; visit = visits.poll()) {
+      dismiss(root, visit);
     }
     while (!shouldStop()) {
       resume(root);
@@ -136,18 +142,28 @@ final class Cache extends Sweep {
     grow(-child.heapBytes());
   }
 
-  /** They lie on the paths that were used. */
-  private void dismissVisitors(Node parent) {
-    for (int used = Short.toUnsignedInt(parent.usedChildren); used != 0; used &= used - 1) {
-      int index = Integer.numberOfTrailingZeros(used);
-      Node child = index < parent.childCount() ? parent.loaded(index) : null;
-      if (child != null) {
-        dismissVisitors(child);
-        if (child.isVisitor) {
-          evict(parent, index, child);
-        }
-      }
+  /** Its page may have been copied, split or merged since, so it goes by the key. */
+  private void dismiss(Branch root, Visit visit) {
+    Branch parent = root;
+    int slot = visit.section.ordinal();
+    for (int depth = 0; parent.loaded(slot) instanceof Branch branch; depth++) {
+      parent = branch;
+      slot = visit.section.slotOf(visit.key, depth);
     }
-    parent.usedChildren = 0;
+    if (parent.loaded(slot) instanceof Page page) {
+      for (int i = 0; i < page.childCount(); i++) {
+        dismiss(page, i);
+      }
+      dismiss(parent, slot);
+    }
+  }
+
+  /** One that has to stay is a visitor no longer. */
+  private void dismiss(Node parent, int index) {
+    Node child = parent.loaded(index);
+    if (child != null && child.isVisitor) {
+      child.isVisitor = false;
+      evict(parent, index, child);
+    }
   }
 }

@@ -44,9 +44,6 @@ abstract sealed class Node permits Branch, Page, Payload {
   /** Whether the cache is to let it go at the next commit. */
   boolean isVisitor;
 
-  /** A bit for each child that may be a visitor, or have one below it. */
-  short usedChildren;
-
   private @Nullable Node[] children = NO_CHILDREN;
 
   /** Each child's place and oldest place. They count only while the child is not in memory. */

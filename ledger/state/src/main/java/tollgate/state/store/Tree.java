@@ -168,7 +168,6 @@ final class Tree {
     copy.generation = generation;
     copy.credit = node.credit;
     copy.isVisitor = node.isVisitor;
-    copy.usedChildren = node.usedChildren;
     copy.oldestPlace = node.oldestPlace;
     // Or a view would keep in memory all that the cache has held since it was taken.
     node.unloadSaved();

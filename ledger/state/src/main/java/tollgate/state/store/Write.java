@@ -5,16 +5,15 @@ import tollgate.codec.Hash;
 
 /** A record's first piece, hashed. Without a value and an entry, the record is to be removed. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Write(Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry entry) {
+record Write(
+    Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry entry, boolean isFollowed) {
   private static final byte[] NOTHING = {};
 
   static Write of(Part first, byte @Nullable [] value) {
     Hash treeKey = first.treeKey();
-    return new Write(first, treeKey, value, value == null ? null : first.entry(treeKey, value));
-  }
-
-  boolean isFollowed() {
-    return value != null && first.isFollowedIn(value);
+    return value == null
+        ? new Write(first, treeKey, null, null, false)
+        : new Write(first, treeKey, value, first.entry(treeKey, value), first.isFollowedIn(value));
   }
 
   /** That of the next piece, which removes it if this is the last. */
