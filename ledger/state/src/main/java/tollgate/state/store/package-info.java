@@ -4,7 +4,8 @@
  *
  * <p><b>Nodes.</b> The top of the tree is {@link tollgate.state.store.Branch}es. Each subtree of a
  * few kilobytes is one {@link tollgate.state.store.Page}, which is read, hashed and written whole.
- * No hash depends on where pages end, or on what is in memory.
+ * No hash depends on where pages end, or on what is in memory. A read goes straight to its page by
+ * the {@link tollgate.state.store.Shortcuts}, if that is listed there.
  *
  * <p><b>Disk.</b> All is appended to a {@link tollgate.state.store.NodeLog}, and nothing is
  * overwritten. The {@link tollgate.state.store.Journal} logs changed keys as {@link
