@@ -95,6 +95,7 @@
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
 - [Where the time goes in 0.8.0, and what its limits did](where-the-time-goes-in-0.8.0.md)
+- [Where the time goes in 0.9.0](where-the-time-goes-in-0.9.0.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [The figures that release 0.7.0 published](summary-of-0.7.0.md)
 - [A power cut at full load, on real machines](power-cut-on-real-machines.md)

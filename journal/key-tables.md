@@ -111,3 +111,21 @@ Zen 5 has four pipes for them, so that is 7,000 cycles a signature: 2.7 µs at t
 `SignaturesTest` compares with AWS-LC, with new and with kept tables: our edge cases in every lane, all 64 pairs of small-order parts in the key and in R, spoilt
 signatures, and threads that share too small a cache. `ScalarTest` aims at multiples of the order, which random digests never come near. Planted faults in the reduction, the square,
 the check on S and the cache failed these tests. C2SP's 914 CCTV cases (86 valid) and 300,000 seeded signatures, three eighths of them spoilt, were run once with four lanes and once with eight. No verdict differed.
+
+## No room was found for 0.9.0
+
+Signatures are the largest stage of a service call, at 12 to 19 µs by the machine, against a floor of 3.7. That floor is for a Zen 5 core whose four vector pipes serve one thread. These are the best hundredth of 3,000 rounds on a shared Zen 4, which has two pipes for full vectors, and whose other thread was in use. Like runs differed by a fifth.
+
+| ns for eight lanes | As it is | Limbs on cache lines | And the loop unrolled | No bounds checks |
+|---|---|---|---|---|
+| A product, of 178 operations | 50, 58 | 62 | 46 | 68 |
+| Eight signatures, of 223,000 | 66,000, 68,000 | 67,000 | 53,000 | 79,000 |
+
+That is about one vector operation a cycle, whatever was changed; the third column was one run, within the noise. In a validator's profile the combs are 62% of the stage, lone signatures 9%, making tables 9%, the inversion 5%, hashing 5% and finding a table 4%. So only fewer operations would help. These were counted, and not built:
+
+| Idea | By count |
+|---|---|
+| Six teeth, and thirteen for the base | 17% of the combs, or 2% of a call, for twice the memory. Both were tried for 0.8.0, and gained less than their count |
+| Large tables for the busiest keys | 29% of their combs. The freight workload's users are too even, and two kinds of table would leave lanes empty |
+| Five limbs of 51 bits | 25 products for 36, but each sum then needs a carry, and the wrap a second split: about 180 operations again |
+| One random combination of a batch | It proves the cofactored equation. To give our verdicts it must also show each R free of small order, which costs more than the combs |
