@@ -43,7 +43,6 @@ class GlimpseTest {
               while (!isOver.get()) {
                 assertThat(List.copyOf(judged)).noneMatch(glimpse::isNew);
                 assertThat(glimpse.balances(List.of(payer))[0]).isBetween(0L, atFirst);
-                Thread.yield();
               }
             });
     try {

@@ -46,7 +46,9 @@ final class Weights {
     Weight certified = of(proof.certified());
     Finality finality = proof.finality();
     long ownBytes =
-        ITEM_BYTES + proof.bytes().length() + (finality == null ? 0 : finality.cut().length());
+        (long) ITEM_BYTES
+            + proof.bytes().length()
+            + (finality == null ? 0 : finality.cut().length());
     return new Weight(
         List.of(certified.parts().getFirst(), new Weight.Part(proof, ownBytes)),
         certified.scratchBytes());

@@ -15,6 +15,7 @@ import tollgate.protocol.Amount;
 import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Packed;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Executed;
@@ -193,16 +194,16 @@ final class Bookkeeper {
       for (int i = 0; i < credits.size(); i++) {
         gate.shares.onReceived(credits.get(i).purse(), credits.get(i).tokens());
       }
-      boolean hasRun = receipt.refusal() == null;
-      if (hasRun
+      Refusal refusal = receipt.refusal();
+      if (refusal == null
           && receipt.status() != Receipt.Status.FOLLOW_UP
           && tryToLand(receipt.id(), Cost.ofWaking(receipt))) {
         return;
       }
       gate.onDequeued(receipt.id(), cut.height());
-      if (hasRun) {
+      if (refusal == null) {
         ran.putIfAbsent(receipt.id(), receipt);
-      } else if (Drawable.foresees(receipt.refusal())) {
+      } else if (Drawable.foresees(refusal)) {
         overdrawn.add(receipt.id());
       }
     }
