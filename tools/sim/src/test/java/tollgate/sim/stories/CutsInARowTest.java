@@ -41,7 +41,7 @@ final class CutsInARowTest {
     rig.payMicros = 10_000;
     rig.members().forEach(this::slowDown);
     rig.world.runFor(5 * SECOND);
-    assertThat(offered).isGreaterThan(20);
+    assertThat(offered).isGreaterThan(39);
 
     rig.at(1).losePower();
     rig.world.runFor(SECOND);
@@ -58,6 +58,6 @@ final class CutsInARowTest {
 
   private void slowDown(Machine machine) {
     machine.loop().setAssistants(idle);
-    machine.loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 60_000 : 500);
+    machine.loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 100_000 : 500);
   }
 }
