@@ -28,6 +28,7 @@ With about eight runnable threads to a core, a first try found the second new di
 
 - A new disk copies its cuts to the log at once, and not when they have aged. Otherwise it would know of no gap for a minute, in which every other disk could go.
 - The first version was ready too soon in one of two stories. The last receipts had just come, and the log still had its old floor, above which it lacked nothing.
+- Cuts were first asked for only at the members' APIs, so behind a firewall a new disk would never have been ready. A failed request now goes over the peer link. Only that way would not do, since 0.8.0 does not answer there.
 - The wait for a silent source must not run while the node may not ask. It would give a gap up without having asked anyone.
 
 ## What is left

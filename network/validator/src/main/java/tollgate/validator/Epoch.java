@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.codec.MalformedException;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Consensus;
@@ -40,6 +41,8 @@ import tollgate.validator.feed.Clearing;
 import tollgate.validator.feed.Colleagues;
 import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.feed.FeedRequest;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
@@ -101,6 +104,7 @@ final class Epoch implements Feeder.Origin {
   private boolean isEarlierOpen;
   private boolean isLeft;
   private Optional<LastCuts> lastCuts = Optional.empty();
+  private Optional<Colleagues> colleagues = Optional.empty();
   private boolean hasClearedEarlier;
   private long prunedHeight;
 
@@ -310,12 +314,32 @@ final class Epoch implements Feeder.Origin {
           }
         };
     lastCuts = Optional.of(new LastCuts(host, committee, placeCount, places, take));
-    lasting
-        .cuts()
-        .fillSkippedFrom(
-            new Host(orderingLoop, host.network(), host.disk(), host.random()),
-            new Colleagues(orderingLoop, places, placeCount, peers.self()),
-            committee);
+    var others = new Colleagues(orderingLoop, host.network(), places, placeCount, peers.self());
+    colleagues = Optional.of(others);
+    Host timed = new Host(orderingLoop, host.network(), host.disk(), host.random());
+    lasting.cuts().fillSkippedFrom(timed, others, committee);
+  }
+
+  /** For a member: takes a request for old cuts, or a page of them, from a peer link. */
+  void onFeedFrame(int peer, byte[] frame, Feeder feeder) {
+    if (FeedPage.isFrame(frame)) {
+      colleagues.ifPresent(it -> it.onPage(peer, frame));
+      return;
+    }
+    FeedRequest request;
+    try {
+      request = FeedRequest.fromFrame(frame);
+    } catch (MalformedException _) {
+      return;
+    }
+    feeder.onRequest(
+        Guest.STRANGER,
+        request,
+        page -> {
+          if (!isLeft) {
+            host.network().send(peer, page);
+          }
+        });
   }
 
   /** Old cuts come after new ones, and after old receipts. */

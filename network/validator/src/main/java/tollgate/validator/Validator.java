@@ -422,6 +422,8 @@ public final class Validator implements Network.Receiver {
       if (keeper.history.ration().takesCuts() && !readiness.isDiskStuck()) {
         ordering().onFrame(peer, frame);
       }
+    } else if (!isFollower() && (FeedPage.isFrame(frame) || FeedRequest.isFrame(frame))) {
+      epoch.onFeedFrame(peer, frame, feeder);
     } else if (Announcement.isFrame(frame)) {
       epoch.role.onAnnouncement(peer, frame);
     } else {

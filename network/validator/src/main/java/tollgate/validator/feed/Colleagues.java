@@ -8,20 +8,30 @@ import tollgate.validator.epoch.Challenge;
 /**
  * The other members, as sources that a voter asks in the way of a follower. They are numbered from
  * the seat after its own, so that not all ask the same one first.
+ *
+ * <p>It asks at their APIs, where every release serves cuts, and pages delay no votes. A firewall
+ * may bar that way, so a request that fails there goes over the peer link.
  */
 public final class Colleagues implements Network {
   private final Challenge.Places places;
   private final int placeCount;
   private final int self;
   private final BitSet unreached = new BitSet();
+
+  /** Those who answered the last request over the link, and those who have yet to. */
+  private final BitSet servingOnLink = new BitSet();
+
+  private final BitSet awaitedOnLink = new BitSet();
   private final Loop loop;
+  private final Network links;
   private Receiver receiver = (_, _) -> {};
 
-  public Colleagues(Loop loop, Challenge.Places places, int placeCount, int self) {
+  public Colleagues(Loop loop, Network links, Challenge.Places places, int placeCount, int self) {
     this.places = places;
     this.placeCount = placeCount;
     this.self = self;
     this.loop = loop;
+    this.links = links;
   }
 
   int count() {
@@ -34,14 +44,39 @@ public final class Colleagues implements Network {
 
   @Override
   public void send(int source, byte[] frame) {
+    if (servingOnLink.get(source)) {
+      sendOnLink(source, frame);
+      return;
+    }
     places.ask(
-        (self + 1 + source) % placeCount,
+        seatOf(source),
         frame,
         answer ->
-            answer.ifPresentOrElse(it -> receiver.onFrame(source, it), () -> onUnreached(source)));
+            answer.ifPresentOrElse(
+                it -> receiver.onFrame(source, it), () -> sendOnLink(source, frame)));
   }
 
-  private void onUnreached(int source) {
+  /** Takes a page that came over a peer link. */
+  public void onPage(int seat, byte[] frame) {
+    int source = Math.floorMod(seat - self - 1, placeCount);
+    if (awaitedOnLink.get(source)) {
+      awaitedOnLink.clear(source);
+      servingOnLink.set(source);
+      receiver.onFrame(source, frame);
+    }
+  }
+
+  private int seatOf(int source) {
+    return (self + 1 + source) % placeCount;
+  }
+
+  private void sendOnLink(int source, byte[] frame) {
+    servingOnLink.clear(source);
+    if (links.isLinked(seatOf(source))) {
+      awaitedOnLink.set(source);
+      links.send(seatOf(source), frame);
+      return;
+    }
     unreached.set(source);
     loop.after(Sources.FAILURE_REST_MICROS, () -> unreached.clear(source));
   }

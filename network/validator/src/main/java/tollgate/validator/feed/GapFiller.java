@@ -171,7 +171,7 @@ final class GapFiller {
     kept.setGivenUp(keeping == Keeping.GONE);
     if (keeping == Keeping.NO_WORD && askingMicros >= warningMicros) {
       warningMicros = askingMicros + WARNING_GAP_MICROS;
-      LOG.log(WARNING, "old cuts are awaited from nodes whose APIs do not answer this one");
+      LOG.log(WARNING, "old cuts are awaited from nodes that do not answer");
     }
   }
 

@@ -23,7 +23,7 @@ class DenialsTest {
         case HAS -> denials.onOverrun(peer);
         case NOT_YET -> denials.onLack(peer, Lack.BEHIND, 0);
         case GONE -> denials.onLack(peer, Lack.SETTLED, 0);
-        case NO_WORD -> linked.remove(peer);
+        case NO_WORD -> linked.remove(Integer.valueOf(peer));
       }
     }
 

@@ -275,6 +275,7 @@ final class EpochRig {
 
   final class Machine {
     UnaryOperator<byte[]> feedLie = UnaryOperator.identity();
+    boolean reachesApis = true;
     final int key;
 
     /** What its next epoch sees of its disk. */
@@ -475,7 +476,7 @@ final class EpochRig {
           (seat, frame, answer) -> {
             List<byte[]> heard = new ArrayList<>();
             Machine asked = at(keyOf(ours, seat));
-            if (!cutOff.get(key) && !cutOff.get(asked.key)) {
+            if (reachesApis && !cutOff.get(key) && !cutOff.get(asked.key)) {
               asked.serve(frame, reply -> heard.add(asked.feedLie.apply(reply)));
             }
             own.after(100_000, () -> answer.accept(heard.stream().findFirst()));

@@ -61,6 +61,18 @@ final class LackedCutsTest {
   }
 
   @Test
+  void behindAFirewallItFetchesThemOverItsPeerLinks() {
+    begin(4_000);
+    Machine wiped = rig.at(3);
+    wiped.reachesApis = false;
+    wiped.wipe(0);
+    wiped.start();
+    rig.await("it is ready", () -> told(wiped) == Phase.READY);
+
+    assertHasAll(wiped);
+  }
+
+  @Test
   void itIsReadyAndSaysSoIfNoOneHasThem() {
     begin(4_000);
     lie(LackedCutsTest::gone);
