@@ -78,7 +78,8 @@ final class Catalog {
 
   /** As {@link Services#linesOf}. It loads no program. */
   List<Hash> linesOf(Hash id) {
-    List<Hash> lines = new ArrayList<>(List.of(id));
+    List<Hash> lines = new ArrayList<>(2);
+    lines.add(id);
     for (int i = 0; i < lines.size() && lines.size() < LINES_MAX; i++) {
       Decoded decoded =
           records.decoded(Family.CHARTER.key(lines.get(i)), Decoded.class, this::decode);

@@ -28,6 +28,9 @@ final class DueTurns {
    */
   record Due(long placeMs, long dueMs, Hash service, List<Hash> lines) {}
 
+  /** What the records say of a service's next turn. */
+  private record Stored(long dueMs, boolean hasLeftItsLine, List<Hash> lines) {}
+
   static final Comparator<Due> IN_ORDER =
       Comparator.comparingLong(Due::placeMs)
           .thenComparingLong(Due::dueMs)
@@ -41,6 +44,11 @@ final class DueTurns {
   private final Set<Hash> changed = new LinkedHashSet<>();
   private final Set<Hash> passed = new HashSet<>();
   private long crowdedMs;
+
+  // The last reading, since each turn is asked about four times before it runs.
+  private @Nullable Stored read;
+  private @Nullable Hash readService;
+  private long readAtVersion;
 
   DueTurns(ServiceCut cut, World world) {
     this.cut = cut;
@@ -125,17 +133,30 @@ final class DueTurns {
    * Absent unless the service has code to run whose time has come, and that has not been put off.
    */
   @Nullable Due nextOf(Deployed service) {
+    long version = cut.services.records.version();
+    if (version != readAtVersion || !service.id().equals(readService)) {
+      read = read(service);
+      readService = service.id();
+      readAtVersion = version;
+    }
+    Stored turn = read;
+    if (turn == null) {
+      return null;
+    }
+    // Whatever touches a service looks at its own turns, so only a turn that reaches out is passed.
+    long unseenMs = turn.lines().size() > 1 ? crowdedMs : 0;
+    long passedMs = turn.hasLeftItsLine() ? cut.timeMs : unseenMs;
+    // What waits for the service itself has held all that it touches.
+    long placeMs = Math.max(turn.dueMs(), Math.min(passedMs, world.awaitedSinceMs(service.id())));
+    return new Due(placeMs, turn.dueMs(), service.id(), turn.lines());
+  }
+
+  private @Nullable Stored read(Deployed service) {
     if (Agenda.turnMsOf(service.state()) > cut.timeMs + 1 || service.isWindingUp()) {
       return null;
     }
-    long dueMs = service.placeMs();
-    List<Hash> lines = cut.services.linesOf(service.id());
-    // Whatever touches a service looks at its own turns, so only a turn that reaches out is passed.
-    long unseenMs = lines.size() > 1 ? crowdedMs : 0;
-    long passedMs = service.hasLeftItsLine(cut.timeMs) ? cut.timeMs : unseenMs;
-    // What waits for the service itself has held all that it touches.
-    long placeMs = Math.max(dueMs, Math.min(passedMs, world.awaitedSinceMs(service.id())));
-    return new Due(placeMs, dueMs, service.id(), lines);
+    return new Stored(
+        service.placeMs(), service.hasLeftItsLine(cut.timeMs), cut.services.linesOf(service.id()));
   }
 
   private void add(Due due) {

@@ -60,12 +60,26 @@ record Node(byte[] bytes) {
 
   /** The index of a key in a leaf, or else -1 less the index that it would get. */
   int find(byte[] key) {
-    return search(0, key);
+    return search(0, count() - 1, key);
   }
 
-  /** The child of a branch that a key belongs under. The first child's own key means nothing. */
-  int childFor(byte[] key) {
-    int found = search(1, key);
+  /**
+   * The child of a branch that a key belongs under. The first child's own key means nothing.
+   *
+   * @param likely one to try after the first. It may be any number
+   */
+  int childFor(byte[] key, int likely) {
+    int last = count() - 1;
+    if (last == 0 || compare(1, key) > 0) {
+      return 0;
+    }
+    if (likely > 0
+        && likely <= last
+        && compare(likely, key) <= 0
+        && (likely == last || compare(likely + 1, key) > 0)) {
+      return likely;
+    }
+    int found = search(2, last, key);
     return found >= 0 ? found : -2 - found;
   }
 
@@ -123,13 +137,11 @@ record Node(byte[] bytes) {
     return new Node(next);
   }
 
-  private int search(int from, byte[] key) {
-    int body = body();
+  private int search(int from, int to, byte[] key) {
     int low = from;
-    for (int high = count() - 1; low <= high; ) {
+    for (int high = to; low <= high; ) {
       int middle = (low + high) >>> 1;
-      int at = body + number(STARTS_AT + 2 * middle);
-      int order = compare(at + 2, keyEnd(at), key);
+      int order = compare(middle, key);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -144,7 +156,10 @@ record Node(byte[] bytes) {
   /**
    * Most keys differ within a few bytes, which the library's comparison takes long to set up for.
    */
-  private int compare(int from, int to, byte[] key) {
+  private int compare(int index, byte[] key) {
+    int start = body() + number(STARTS_AT + 2 * index);
+    int from = start + 2;
+    int to = keyEnd(start);
     int length = Math.min(to - from, key.length);
     int at = 0;
     for (int end = Math.min(length, FIRST_BYTES); at < end; at++) {

@@ -40,9 +40,11 @@ public final class OrderedMap {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    Node node = load(root);
+    Slot slot = top();
+    Node node = nodeIn(slot);
     while (node.level() > 0) {
-      node = load(node.child(node.childFor(key)));
+      slot = child(slot, node, node.childFor(key, slot.lastChildAt));
+      node = nodeIn(slot);
     }
     int index = node.find(key);
     return index < 0 ? null : valueIn(node, index);
@@ -65,7 +67,7 @@ public final class OrderedMap {
 
   /** The first entry whose key is not below this one. */
   public @Nullable Entry ceiling(byte[] key) {
-    return ceiling(load(root), key);
+    return ceiling(top(), key);
   }
 
   public @Nullable Entry after(Entry entry) {
@@ -73,48 +75,50 @@ public final class OrderedMap {
   }
 
   public void put(byte[] key, byte[] value) {
-    put(root, placed(new Item(key, value, false)));
+    Item entry = placed(new Item(key, value, false));
+    put(top(), entry);
   }
 
   /** Does nothing if there is no such key. */
   public void remove(byte[] key) {
-    remove(root, key);
-    for (Node top = load(root); top.level() > 0 && top.count() == 1; top = load(root)) {
-      records.put(root, load(top.child(0)).bytes());
+    remove(top(), key);
+    for (Node top = nodeIn(top()); top.level() > 0 && top.count() == 1; top = nodeIn(top())) {
+      records.put(root, records.node(top.child(0)).bytes);
       records.remove(top.child(0));
     }
   }
 
-  private @Nullable Entry ceiling(Node node, byte[] key) {
+  private @Nullable Entry ceiling(Slot slot, byte[] key) {
+    Node node = nodeIn(slot);
     if (node.level() == 0) {
       int found = node.find(key);
       int index = found < 0 ? -1 - found : found;
       return index < node.count() ? new Entry(node.key(index), valueIn(node, index)) : null;
     }
     Entry found = null;
-    for (int child = node.childFor(key); found == null && child < node.count(); child++) {
-      found = ceiling(load(node.child(child)), key);
+    for (int at = node.childFor(key, slot.lastChildAt); found == null && at < node.count(); at++) {
+      found = ceiling(child(slot, node, at), key);
     }
     return found;
   }
 
   /** Returns a pointer to each node that was split off, for the parent. */
-  private List<Item> put(Hash place, Item entry) {
-    Node node = load(place);
+  private List<Item> put(Slot place, Item entry) {
+    Node node = nodeIn(place);
     if (node.level() == 0) {
       int found = node.find(entry.key());
       int from = found < 0 ? -1 - found : found;
       dropValue(node, found);
       return replace(place, node, from, found < 0 ? from : from + 1, List.of(entry));
     }
-    int child = node.childFor(entry.key());
-    List<Item> splitOff = put(node.child(child), entry);
+    int child = node.childFor(entry.key(), place.lastChildAt);
+    List<Item> splitOff = put(child(place, node, child), entry);
     return splitOff.isEmpty() ? splitOff : replace(place, node, child + 1, child + 1, splitOff);
   }
 
-  private List<Item> replace(Hash place, Node node, int from, int to, List<Item> added) {
+  private List<Item> replace(Slot place, Node node, int from, int to, List<Item> added) {
     if (added.size() == 1 && node.hasRoom(from, to, added.getFirst())) {
-      records.put(slotOf(place), node.splice(from, to, added.getFirst()).bytes());
+      records.put(records.again(place), node.splice(from, to, added.getFirst()).bytes());
       return List.of();
     }
     List<Item> entries = node.entries();
@@ -123,7 +127,7 @@ public final class OrderedMap {
     entries.replaceAll(this::placed);
     List<List<Item>> parts = new ArrayList<>();
     divide(node.level(), entries, parts);
-    boolean growsTaller = parts.size() > 1 && place.equals(root);
+    boolean growsTaller = parts.size() > 1 && place.has(root);
     List<Item> pointers = new ArrayList<>();
     for (int i = growsTaller ? 0 : 1; i < parts.size(); i++) {
       byte[] key = i == 0 ? NO_KEY : separator(node.level(), parts.get(i - 1), parts.get(i));
@@ -131,7 +135,7 @@ public final class OrderedMap {
     }
     Node stays =
         growsTaller ? Node.of(node.level() + 1, pointers) : Node.of(node.level(), parts.getFirst());
-    records.put(place, stays.bytes());
+    records.put(place.key(), stays.bytes());
     return growsTaller ? List.of() : pointers;
   }
 
@@ -153,17 +157,17 @@ public final class OrderedMap {
   }
 
   /** Returns whether the node has gone. */
-  private boolean remove(Hash place, byte[] key) {
-    Node node = load(place);
-    int index = node.level() == 0 ? node.find(key) : node.childFor(key);
-    if (index < 0 || (node.level() > 0 && !remove(node.child(index), key))) {
+  private boolean remove(Slot place, byte[] key) {
+    Node node = nodeIn(place);
+    int index = node.level() == 0 ? node.find(key) : node.childFor(key, place.lastChildAt);
+    if (index < 0 || (node.level() > 0 && !remove(child(place, node, index), key))) {
       return false;
     }
     dropValue(node, index);
     if (node.count() == 1) {
-      records.remove(place);
+      records.remove(place.key());
     } else {
-      records.put(slotOf(place), node.splice(index, index + 1, null).bytes());
+      records.put(records.again(place), node.splice(index, index + 1, null).bytes());
     }
     return node.count() == 1;
   }
@@ -190,17 +194,33 @@ public final class OrderedMap {
     }
   }
 
-  private Node load(Hash place) {
-    byte[] bytes = slotOf(place).bytes;
-    Invariant.check(bytes.length > 0 || place.equals(root), "a branch's children are stored");
-    return bytes.length == 0 ? Node.EMPTY : new Node(bytes);
+  private static Node nodeIn(Slot slot) {
+    return slot.bytes.length == 0 ? Node.EMPTY : new Node(slot.bytes);
   }
 
-  private Slot slotOf(Hash place) {
-    if (!place.equals(root)) {
-      return records.node(place);
+  /**
+   * A service's first leaf has its cells and its next turn, and a row is mostly written just after
+   * it was read. So a branch keeps the slots of two children.
+   */
+  @SuppressWarnings("ReferenceEquality") // The slot may have been evicted since its node was read.
+  private Slot child(Slot parent, Node node, int at) {
+    Slot kept = at == 0 ? parent.firstChild : at == parent.lastChildAt ? parent.lastChild : null;
+    Slot child = kept != null ? records.nodeAgain(kept) : records.node(node.child(at));
+    Invariant.check(child.bytes.length > 0, "a branch's children are stored");
+    if (child != kept && parent.bytes == node.bytes()) {
+      if (at == 0) {
+        parent.firstChild = child;
+      } else {
+        parent.lastChild = child;
+        parent.lastChildAt = at;
+      }
     }
-    rootSlot = rootSlot == null ? records.slot(root) : records.again(rootSlot);
-    return rootSlot;
+    return child;
+  }
+
+  private Slot top() {
+    Slot top = rootSlot == null ? records.slot(root) : records.again(rootSlot);
+    rootSlot = top;
+    return top;
   }
 }

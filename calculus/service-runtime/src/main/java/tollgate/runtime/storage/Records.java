@@ -64,6 +64,8 @@ public final class Records {
   private long weight;
 
   private @Nullable NodeVisits visitedNodes;
+  private long lists;
+  private long version;
   private final List<Slot> counted = new ArrayList<>();
   private @Nullable LongConsumer meter;
 
@@ -85,6 +87,7 @@ public final class Records {
   }
 
   public void stopMeter() {
+    version++;
     meter = null;
     for (Slot slot : counted) {
       slot.isCounted = false;
@@ -113,6 +116,14 @@ public final class Records {
   public boolean isAtHand(Hash key) {
     Slot slot = slots.get(key);
     return slot != null && slot.bytes.length <= Node.BRANCH_BYTES_MAX;
+  }
+
+  /**
+   * While this stays the same, what was read would read the same, and the meter would count no
+   * more.
+   */
+  public long version() {
+    return version;
   }
 
   /** For filling a cache, which the meter must not see. It is empty if there is no such record. */
@@ -213,6 +224,7 @@ public final class Records {
   /** Lists the nodes below maps' roots that are visited, in memory or not, until the cut ends. */
   public void listNodesIn(NodeVisits visited) {
     visitedNodes = visited;
+    lists++;
   }
 
   /** Sets the point that {@link #rollBack} returns to. */
@@ -287,11 +299,23 @@ public final class Records {
       return slot(key);
     }
     Slot slot = slots.get(key);
-    slot = metered(slot == null ? admitNode(key) : refreshed(slot, key));
-    if (visitedNodes.addNode(key, slot.bytes)) {
+    return listed(metered(slot == null ? admitNode(key) : refreshed(slot, key)));
+  }
+
+  /** The same for one that was kept. */
+  Slot nodeAgain(Slot kept) {
+    return kept.isEvicted || kept.bytes == UNREAD ? node(kept.key()) : listed(again(kept));
+  }
+
+  private Slot listed(Slot slot) {
+    if (visitedNodes == null || slot.listedIn == lists) {
+      return slot;
+    }
+    if (visitedNodes.addNode(slot.key(), slot.bytes)) {
       // A search would wait for each of its lines in turn.
       loaded = touch(slot.bytes);
     }
+    slot.listedIn = lists;
     return slot;
   }
 
@@ -349,9 +373,12 @@ public final class Records {
     set(slot, bytes);
   }
 
-  private static void set(Slot slot, byte[] bytes) {
+  private void set(Slot slot, byte[] bytes) {
     slot.bytes = bytes;
     slot.decoded = null;
+    slot.firstChild = null;
+    slot.lastChild = null;
+    version++;
   }
 
   private void endWrites() {

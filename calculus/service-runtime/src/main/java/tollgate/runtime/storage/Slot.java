@@ -2,7 +2,6 @@ package tollgate.runtime.storage;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 
 /** One record's place in memory. Whoever keeps it reaches the record without a search. */
 final class Slot {
@@ -12,9 +11,11 @@ final class Slot {
   private final long w2;
   private final long w3;
 
-  // Its place in the {@link Slots}.
+  /** By which the {@link Slots} place it. */
   final int spread;
-  @Nullable Slot next;
+
+  /** The last {@linkplain Records#listNodesIn list of nodes} that it is known to be on, or 0. */
+  long listedIn;
 
   /** Empty if there is no such record. */
   byte[] bytes;
@@ -24,6 +25,11 @@ final class Slot {
 
   /** What {@link #bytes} decode to, if anyone has asked since they were written. */
   @Nullable Object decoded;
+
+  // Of a branch, until it is written: its first child, and the other one that was visited last.
+  @Nullable Slot firstChild;
+  @Nullable Slot lastChild;
+  int lastChildAt;
 
   /** What it counts as in the cache. */
   int weight;
@@ -42,7 +48,7 @@ final class Slot {
     this.w1 = key.w1();
     this.w2 = key.w2();
     this.w3 = key.w3();
-    this.spread = HashIndex.spread(key);
+    this.spread = Slots.spreadOf(key);
     this.bytes = bytes;
   }
 

@@ -74,6 +74,40 @@ class RecordsTest {
     assertThat(reads).isZero();
   }
 
+  @Test
+  void whatIsInMemoryChangesNoCountOfVisits() {
+    for (int cut = 0; cut < 40; cut++) {
+      Records cold = new Records(Edition.NEWEST, RecordSource.of(stored));
+
+      assertThat(visitsIn(records, cut)).as("cut " + cut).isEqualTo(visitsIn(cold, cut));
+      flush();
+    }
+  }
+
+  /** Neighbouring rows are read, put and removed, and some of that is undone. */
+  private static long visitsIn(Records records, int seed) {
+    Random random = new Random(seed);
+    OrderedMap table = new OrderedMap(records, Family.STATE.key());
+    NodeVisits visits = new NodeVisits(true);
+    records.unmetered(() -> table.get(key(0)));
+    records.listNodesIn(visits);
+    for (int call = 0; call < 100; call++) {
+      int row = random.nextInt(4) * ROWS / 4 + random.nextInt(8);
+      records.unmetered(() -> table.get(key(row + 8)));
+      records.savepoint();
+      table.ceiling(key(row));
+      if (random.nextBoolean()) {
+        table.put(key(row), value(seed));
+      } else {
+        table.remove(key(row));
+      }
+      if (random.nextInt(3) == 0) {
+        records.rollBack();
+      }
+    }
+    return visits.times(4);
+  }
+
   private void readInOneCut(int first, int count) {
     records.listNodesIn(new NodeVisits(true));
     for (int row = first; row < first + count; row++) {
