@@ -262,11 +262,16 @@ final class Accounts {
         + (long) OPENING_TICKS * opened.size();
   }
 
-  /** How much more the ledger keeps, or less if it is negative. */
-  long growthUnits() {
+  /** Whether the ledger then keeps over so many more units. */
+  boolean growsPast(long unitsMax) {
+    long growth = units + (long) Prices.HOME_ROOM * opened.size();
+    // No move fills more than one account, and most ledgers have room for that.
+    boolean isClose = growth + (long) Prices.HOME_ROOM * assetMoves().size() > unitsMax;
     long emptied =
-        assets != null && cut.has(COUNTS_EMPTIED_ACCOUNTS) ? assets.emptiedAccounts() : 0;
-    return units + Prices.HOME_ROOM * (opened.size() - emptied);
+        isClose && assets != null && cut.has(COUNTS_EMPTIED_ACCOUNTS)
+            ? assets.emptiedAccounts()
+            : 0;
+    return growth - Prices.HOME_ROOM * emptied > unitsMax;
   }
 
   /** Each purse once. */

@@ -89,6 +89,11 @@ final class Evaluator {
 
   private @Nullable Value evaluate(Term term) {
     transaction.work(Prices.TERM_TICKS);
+    return term instanceof Term.Local local ? slots[local.slot()] : evaluateNested(term);
+  }
+
+  /** It is apart so that the optimiser can inline the commonest case. */
+  private @Nullable Value evaluateNested(Term term) {
     transaction.nesting++;
     Value value =
         switch (term) {

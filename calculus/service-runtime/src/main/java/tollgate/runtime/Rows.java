@@ -9,12 +9,8 @@ import tollgate.runtime.value.ValueCodec;
 
 /** A walk over some of a table's rows, in order. */
 final class Rows {
-  private final OrderedMap map;
-
   /** Null if no key can start as was asked. */
-  private final byte @Nullable [] prefix;
-
-  private byte[] from = {};
+  private final OrderedMap.@Nullable Cursor cursor;
 
   /**
    * Starts before the first.
@@ -29,14 +25,12 @@ final class Rows {
     for (int i = 0; i < under.length; i++) {
       fits &= scope.fits(fields.get(i), under[i]);
     }
-    this.map = scope.state().deployed.state();
-    this.prefix = fits ? prefixOf(table, key, under) : null;
-    if (after != null) {
-      if (!scope.fits(key, after)) {
-        throw Scope.misfit("the key to start after", key, after);
-      }
-      from = OrderedMap.successor(Layout.rowKey(table, after));
+    if (after != null && !scope.fits(key, after)) {
+      throw Scope.misfit("the key to start after", key, after);
     }
+    byte[] from = after == null ? new byte[0] : OrderedMap.successor(Layout.rowKey(table, after));
+    this.cursor =
+        fits ? scope.state().deployed.state().new Cursor(prefixOf(table, key, under), from) : null;
   }
 
   /** A key that is no tuple is its own one field. */
@@ -51,10 +45,6 @@ final class Rows {
   }
 
   OrderedMap.@Nullable Entry next() {
-    OrderedMap.Entry entry = prefix == null ? null : map.first(prefix, from);
-    if (entry != null) {
-      from = OrderedMap.successor(entry.key());
-    }
-    return entry;
+    return cursor == null ? null : cursor.next();
   }
 }

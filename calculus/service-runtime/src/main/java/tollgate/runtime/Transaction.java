@@ -268,7 +268,7 @@ final class Transaction {
         scope.state().commit();
       }
       sendHome();
-      if (accounts.growthUnits() > growthUnitsMax) {
+      if (accounts.growsPast(growthUnitsMax)) {
         throw new Fault(
             Fault.Reason.NO_ROOM, "the ledger is too full for what this call would keep");
       }

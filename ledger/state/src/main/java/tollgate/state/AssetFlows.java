@@ -1,9 +1,9 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
@@ -15,19 +15,23 @@ final class AssetFlows {
   private AssetFlows() {}
 
   static List<AssetFlow> of(List<AssetMove> moves) {
-    return moves.stream()
-        .filter(move -> move.kind() != Kind.HOLD && move.kind() != Kind.FREEZE)
-        .collect(Collectors.groupingBy(AssetMove::asset, LinkedHashMap::new, Collectors.toList()))
-        .entrySet()
-        .stream()
-        .map(each -> flow(each.getKey(), each.getValue()))
-        .toList();
+    Map<Hash, List<AssetMove>> byAsset = new LinkedHashMap<>(2);
+    for (AssetMove move : moves) {
+      if (move.kind() != Kind.HOLD && move.kind() != Kind.FREEZE) {
+        byAsset.computeIfAbsent(move.asset(), _ -> new ArrayList<>(4)).add(move);
+      }
+    }
+    List<AssetFlow> flows = new ArrayList<>(byAsset.size());
+    byAsset.forEach((asset, ofAsset) -> flows.add(flow(asset, ofAsset)));
+    return flows;
   }
 
   /** What is minted and burnt again cancels, or a loop could overflow both sums. */
   private static AssetFlow flow(Hash asset, List<AssetMove> moves) {
-    long minted =
-        moves.stream().filter(move -> move.kind() == Kind.ISSUE).mapToLong(AssetMove::amount).sum();
+    long minted = 0;
+    for (AssetMove move : moves) {
+      minted += move.kind() == Kind.ISSUE ? move.amount() : 0;
+    }
     return new AssetFlow(
         asset,
         sums(Kind.DEBIT, moves),
@@ -38,7 +42,7 @@ final class AssetFlows {
 
   /** The home of what is minted or burnt is credited, if only with 0, so that its books tell. */
   private static List<Amount> sums(Kind kind, List<AssetMove> moves) {
-    Map<Hash, Long> sums = new LinkedHashMap<>();
+    Map<Hash, Long> sums = new LinkedHashMap<>(4);
     for (AssetMove move : moves) {
       if (move.kind() == kind) {
         sums.merge(move.purse(), move.amount(), Math::addExact);
@@ -46,6 +50,8 @@ final class AssetFlows {
         sums.putIfAbsent(move.purse(), 0L);
       }
     }
-    return sums.entrySet().stream().map(it -> new Amount(it.getKey(), it.getValue())).toList();
+    List<Amount> amounts = new ArrayList<>(sums.size());
+    sums.forEach((purse, sum) -> amounts.add(new Amount(purse, sum)));
+    return amounts;
   }
 }

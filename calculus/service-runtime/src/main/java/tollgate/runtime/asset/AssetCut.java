@@ -70,6 +70,9 @@ public final class AssetCut {
   private final Map<Hash, Long> burnt = new LinkedHashMap<>();
   private int changedLists;
 
+  /** A call asks about the same account many times in a row. */
+  private @Nullable Entry last;
+
   public AssetCut(AssetRecords records) {
     this.records = records;
   }
@@ -204,7 +207,10 @@ public final class AssetCut {
   }
 
   private Entry entry(Hash asset, Hash purse) {
-    return entries.computeIfAbsent(new Holder(asset, purse), this::read);
+    if (last == null || !last.before.purse().equals(purse) || !last.before.asset().equals(asset)) {
+      last = entries.computeIfAbsent(new Holder(asset, purse), this::read);
+    }
+    return last;
   }
 
   private Entry read(Holder holder) {

@@ -41,12 +41,18 @@ public final class AssetMoves {
 
   /** Opens the accounts in which the moves so far leave something, and returns each one's asset. */
   public List<Hash> open() {
+    while (movesWithAccounts < moves.size() && !needsAccount(moves.get(movesWithAccounts))) {
+      movesWithAccounts++;
+    }
+    if (movesWithAccounts == moves.size()) {
+      return List.of();
+    }
     Map<Holder, AssetMove> unopened = new LinkedHashMap<>();
     Map<Holder, Long> gains = new HashMap<>();
     Map<Holder, Long> freezes = new HashMap<>();
     for (; movesWithAccounts < moves.size(); movesWithAccounts++) {
       AssetMove move = moves.get(movesWithAccounts);
-      if (move.kind() != Kind.ISSUE && !cut.isOpen(move.asset(), move.purse())) {
+      if (needsAccount(move)) {
         Holder key = new Holder(move.asset(), move.purse());
         unopened.put(key, move);
         if (move.kind() == Kind.FREEZE) {
@@ -61,6 +67,10 @@ public final class AssetMoves {
         .removeIf(key -> gains.getOrDefault(key, 0L) == 0 && freezes.getOrDefault(key, 0L) <= 0);
     opening.putAll(unopened);
     return unopened.values().stream().map(AssetMove::asset).toList();
+  }
+
+  private boolean needsAccount(AssetMove move) {
+    return move.kind() != Kind.ISSUE && !cut.isOpen(move.asset(), move.purse());
   }
 
   /** How many open accounts the moves leave empty, less those that they fill again. */

@@ -1,5 +1,8 @@
 package tollgate.runtime.storage;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +27,8 @@ record Node(byte[] bytes) {
 
   static final int BRANCH_BYTES_MAX = 4096;
 
-  private static final int FIRST_BYTES = 12;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int APART = 1 << 15;
 
@@ -153,23 +157,26 @@ record Node(byte[] bytes) {
     return -1 - low;
   }
 
-  /**
-   * Most keys differ within a few bytes, which the library's comparison takes long to set up for.
-   */
+  /** Keys are short, and the library's comparison takes long to set up. */
   private int compare(int index, byte[] key) {
     int start = body() + number(STARTS_AT + 2 * index);
     int from = start + 2;
-    int to = keyEnd(start);
-    int length = Math.min(to - from, key.length);
+    int own = keyEnd(start) - from;
+    int length = Math.min(own, key.length);
     int at = 0;
-    for (int end = Math.min(length, FIRST_BYTES); at < end; at++) {
+    for (; at + Long.BYTES <= length; at += Long.BYTES) {
+      long word = (long) WORD.get(bytes, from + at);
+      long other = (long) WORD.get(key, at);
+      if (word != other) {
+        return Long.compareUnsigned(word, other);
+      }
+    }
+    for (; at < length; at++) {
       if (bytes[from + at] != key[at]) {
         return Byte.compareUnsigned(bytes[from + at], key[at]);
       }
     }
-    return at == length
-        ? to - from - key.length
-        : Arrays.compareUnsigned(bytes, from + at, to, key, at, key.length);
+    return own - key.length;
   }
 
   private int body() {

@@ -56,18 +56,64 @@ public final class OrderedMap {
 
   /** The first entry whose key starts with a prefix and is not below {@code from}. */
   public @Nullable Entry first(byte[] prefix, byte[] from) {
-    Entry found = ceiling(Arrays.compareUnsigned(prefix, from) > 0 ? prefix : from);
-    int length = prefix.length;
-    return found != null
-            && found.key.length >= length
-            && Arrays.equals(found.key, 0, length, prefix, 0, length)
-        ? found
-        : null;
+    return new Cursor(prefix, from).next();
+  }
+
+  /** Goes through the entries that {@link #first} begins. The map may change meanwhile. */
+  public final class Cursor {
+    private final byte[] prefix;
+    private final byte[] from;
+    private @Nullable Entry last;
+
+    // Where that lay. While no record changes, the next one is beside it.
+    private Node leaf = Node.EMPTY;
+    private int index;
+    private long version;
+
+    public Cursor(byte[] prefix, byte[] from) {
+      this.prefix = prefix;
+      this.from = Arrays.compareUnsigned(prefix, from) > 0 ? prefix : from;
+    }
+
+    public @Nullable Entry next() {
+      boolean isBeside = version == records.version() && index + 1 < leaf.count();
+      if (isBeside) {
+        index++;
+      } else if (!seek(top(), last == null ? from : successor(last.key))) {
+        leaf = Node.EMPTY;
+        return null;
+      }
+      version = records.version();
+      Entry found = new Entry(leaf.key(index), valueIn(leaf, index));
+      int length = prefix.length;
+      if (found.key.length < length || !Arrays.equals(found.key, 0, length, prefix, 0, length)) {
+        leaf = Node.EMPTY;
+        return null;
+      }
+      last = found;
+      return found;
+    }
+
+    private boolean seek(Slot slot, byte[] key) {
+      Node node = nodeIn(slot);
+      if (node.level() == 0) {
+        int found = node.find(key);
+        leaf = node;
+        index = found < 0 ? -1 - found : found;
+        return index < node.count();
+      }
+      for (int at = node.childFor(key, slot.lastChildAt); at < node.count(); at++) {
+        if (seek(child(slot, node, at), key)) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   /** The first entry whose key is not below this one. */
   public @Nullable Entry ceiling(byte[] key) {
-    return ceiling(top(), key);
+    return first(NO_KEY, key);
   }
 
   public @Nullable Entry after(Entry entry) {
@@ -86,20 +132,6 @@ public final class OrderedMap {
       records.put(root, records.node(top.child(0)).bytes);
       records.remove(top.child(0));
     }
-  }
-
-  private @Nullable Entry ceiling(Slot slot, byte[] key) {
-    Node node = nodeIn(slot);
-    if (node.level() == 0) {
-      int found = node.find(key);
-      int index = found < 0 ? -1 - found : found;
-      return index < node.count() ? new Entry(node.key(index), valueIn(node, index)) : null;
-    }
-    Entry found = null;
-    for (int at = node.childFor(key, slot.lastChildAt); found == null && at < node.count(); at++) {
-      found = ceiling(child(slot, node, at), key);
-    }
-    return found;
   }
 
   /** Returns a pointer to each node that was split off, for the parent. */

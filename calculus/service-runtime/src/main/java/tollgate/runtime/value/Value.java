@@ -70,7 +70,8 @@ public sealed interface Value
     public static Items of(boolean isList, Value[] items) {
       long size = Limits.NODE_BYTES;
       for (Value item : items) {
-        size += item.size();
+        // Naming the commonest class saves a call through the interface.
+        size += item instanceof Int number ? number.size() : item.size();
       }
       return new Items(isList, items, size);
     }
