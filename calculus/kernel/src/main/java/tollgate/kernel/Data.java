@@ -56,14 +56,14 @@ public sealed interface Data extends Comparable<Data> {
 
     @Override
     public long weightBytes() {
-      return Limits.NODE_BYTES + Encoder.sizeOfText(value);
+      return (long) Limits.NODE_BYTES + Encoder.sizeOfText(value);
     }
   }
 
   record Uri(String value) implements Data {
     @Override
     public long weightBytes() {
-      return Limits.NODE_BYTES + Encoder.sizeOfText(value);
+      return (long) Limits.NODE_BYTES + Encoder.sizeOfText(value);
     }
   }
 
@@ -75,7 +75,7 @@ public sealed interface Data extends Comparable<Data> {
 
     @Override
     public long weightBytes() {
-      return Limits.NODE_BYTES + value.length();
+      return (long) Limits.NODE_BYTES + value.length();
     }
   }
 
