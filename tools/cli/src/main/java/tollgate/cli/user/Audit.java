@@ -71,7 +71,7 @@ record Audit(
     boolean needsImports = !pins.isEmpty() && (!allowsFaults || program.program().direct() != null);
     PinnedImports pinned =
         needsImports && isOnline.getAsBoolean()
-            ? PinnedImports.of(call.intent().imports(), known.names(), target.session().lookups())
+            ? TollProbe.pinned(call.intent().imports(), known.names(), target.session())
             : PinnedImports.NONE;
     requireNames(call, pinned);
     if (allowsFaults) {

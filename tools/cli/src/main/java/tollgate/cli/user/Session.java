@@ -89,6 +89,10 @@ final class Session implements AutoCloseable {
     return lookups.lookUp(name, minHeight);
   }
 
+  Lookups lookups(Function<Problem, RuntimeException> failure) {
+    return new Lookups(client, namesFrom, failure);
+  }
+
   Lookups lookups() {
     return lookups;
   }

@@ -1,18 +1,22 @@
 package tollgate.cli.user;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Lookups;
+import tollgate.client.PinnedImports;
 import tollgate.client.Published;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
+import tollgate.schema.Problem;
 
 /**
  * Tries a deployment out before it is sent, if it may meet a toll that no type shows: that of a
@@ -47,6 +51,10 @@ final class TollProbe {
     return answerTo(session.lookUp(name, 0));
   }
 
+  static PinnedImports pinned(List<Import> imports, Map<Name, Published> known, Session session) {
+    return PinnedImports.of(imports, known, session.lookups(TollProbe::untried));
+  }
+
   /** Validators need agree only on the faults, since the rest changes while a contract is busy. */
   private static List<Effects.Fault> faults(Deployment deployment, Session session) {
     return answerTo(
@@ -63,9 +71,13 @@ final class TollProbe {
     try {
       return question.join();
     } catch (CompletionException e) {
-      throw Session.failureOf(ApiException.problemOf(e))
-          .explained(
-              "Nothing was sent, since its tolls could not be tried. To send it all the same, add --allow-faults.");
+      throw untried(ApiException.problemOf(e));
     }
+  }
+
+  private static Failure untried(Problem problem) {
+    return Session.failureOf(problem)
+        .explained(
+            "Nothing was sent, since its tolls could not be tried. To send it all the same, add --allow-faults.");
   }
 }
