@@ -20,6 +20,8 @@ const UNCHECKED = "unchecked-code";
 /** A name as it stands. */
 export interface Standing {
   readonly terms: Terms;
+  /** A service's upgrade replaces its code, where a plain one leaves the first version running. */
+  readonly code: Hash;
   /** For a service that can be upgraded. */
   readonly noticeMs: number | undefined;
   readonly postedDueMs: number | undefined;
@@ -27,8 +29,10 @@ export interface Standing {
 
 export function readStanding(json: Json): Standing {
   const upgradable = json.find("upgradable");
+  const terms = readTerms(json, json.get("deployment").hash());
   return {
-    terms: readTerms(json, json.get("deployment").hash()),
+    terms,
+    code: (upgradable && json.find("upgradeProgram")?.get("hash").hash()) ?? terms.program,
     noticeMs: upgradable?.get("noticeMs").nat(),
     postedDueMs: upgradable?.find("posted")?.get("dueMs").nat(),
   };
@@ -41,6 +45,8 @@ interface Kept {
   readonly verdict: Promise<Verdict>;
   untilMs: number;
   hasPassed: boolean;
+  /** Absent if the name has gone. */
+  code?: Hash;
 }
 
 /** One client's verdicts on the contracts that it calls. Each stands until their code can change. */
@@ -70,21 +76,30 @@ export class Reviews {
   }
 
   /** Whether it may be sent with no further question. */
-  passes({ intent }: Deployment): boolean {
+  passes(deployment: Deployment): boolean {
+    const { intent } = deployment;
     const nowMs = Date.now();
     // Past its window, it is only being asked after.
     return (
       nowMs > intent.untilMs ||
-      intent.imports.every((wanted) => {
+      intent.imports.every((wanted, i) => {
         const kept = this.#kept.get(keyOf(wanted));
-        return kept?.hasPassed === true && nowMs <= kept.untilMs;
+        return kept?.hasPassed === true && nowMs <= kept.untilMs && suits(deployment, i, kept);
       })
     );
   }
 
   /** Absent if it may be sent. */
   async fateOf(deployment: Deployment): Promise<Fate | undefined> {
-    const verdicts = await Promise.all(deployment.intent.imports.map((it) => this.#verdictOn(it)));
+    const verdicts = await Promise.all(
+      deployment.intent.imports.map(async (wanted, i) => {
+        const kept = this.#keptOn(wanted);
+        const verdict = await kept.verdict;
+        return verdict instanceof ApiError || suits(deployment, i, kept)
+          ? verdict
+          : mismatch(wanted);
+      }),
+    );
     const problem = verdicts.find((it) => it instanceof ApiError);
     if (problem === undefined) return undefined;
     // A copy may have been sent before, or by another.
@@ -92,11 +107,11 @@ export class Reviews {
     return receipt && isFinal(receipt) ? { kind: "final", receipt } : { kind: "unknown", problem };
   }
 
-  #verdictOn(wanted: Import): Promise<Verdict> {
+  #keptOn(wanted: Import): Kept {
     const key = keyOf(wanted);
     const known = this.#kept.get(key);
-    if (known && Date.now() <= known.untilMs) return known.verdict;
-    const verdict = this.#review(wanted)
+    if (known && Date.now() <= known.untilMs) return known;
+    const verdict = this.#review(wanted, (code) => (kept.code = code))
       .catch((thrown: unknown) => ApiError.of(thrown, "a validator"))
       .then((found) => {
         kept.hasPassed = typeof found === "number";
@@ -106,10 +121,10 @@ export class Reviews {
     const kept: Kept = { verdict, untilMs: Infinity, hasPassed: false };
     if (this.#kept.size >= NAMES_MAX) this.#kept.clear();
     this.#kept.set(key, kept);
-    return verdict;
+    return kept;
   }
 
-  async #review(wanted: Import): Promise<Verdict> {
+  async #review(wanted: Import, onCode: (code: Hash) => void): Promise<Verdict> {
     const askedMs = Date.now();
     let height = 0;
     let found = await this.#ifPublished(wanted, height);
@@ -121,7 +136,9 @@ export class Reviews {
       if (height === 0) await sleep(POLL_MS);
       found = await this.#ifPublished(wanted, height);
     }
-    return found ? this.#judge(wanted, found, askedMs) : 0;
+    if (found === undefined) return 0;
+    onCode(found.code);
+    return this.#judge(wanted, found, askedMs);
   }
 
   async #judge(wanted: Import, found: Standing, askedMs: number): Promise<Verdict> {
@@ -175,6 +192,20 @@ export class Reviews {
     });
     return found?.terms.deployment === wanted.pin.toLowerCase() ? found : undefined;
   }
+}
+
+/** A program whose safety depends on an import's code may go only to what it was built against. */
+function suits({ trust }: Deployment, index: number, { code }: Kept): boolean {
+  const against = trust.reviewed?.find("against")?.list();
+  return against === undefined || code === undefined || against[index]?.hash() === code;
+}
+
+function mismatch({ label }: Name): ApiError {
+  return new ApiError(
+    "not-admitted",
+    `it was not sent, since its safety depends on ${JSON.stringify(label)}, which runs other code than it was built against. Run \`tollgate build\` again with --import and --dir. To send it unchecked, set allowFaults`,
+    UNCHECKED,
+  );
 }
 
 /** Whether it was deployed with arguments and imports for which its program has been checked. */

@@ -69,3 +69,28 @@ test("a review holds until an upgrade, and the next passes only sound code", asy
     assert.equal(await pay(client, "stall"), expected);
   }
 });
+
+test("a program that is safe only with some imports goes to no others, however sound", async () => {
+  const guarded = "if (caller() == deployer()) { for (@all <- pot) { deposit(all, to) } }";
+  const publisher = (start: string, body: string) =>
+    `new pay, pot in { publish pay | ${start} | contract pay(@to: Address) = { ${body} } }`;
+  const vault = await net.build(
+    "vault",
+    net.write("vault.rho", publisher("pot!(draw(payer, 500))", guarded)),
+  );
+  const mute = await net.build("mute", net.write("mute.rho", publisher("Nil", "Nil")));
+  const source =
+    'import pay from "mute.rho" new poke in { publish poke | contract poke(@to: Address) = { pay!(to) } }';
+  const front = await net.build("front", net.write("front.rho", source));
+
+  for (const [callee, key, expected] of [
+    [vault, owner, "unchecked-code"],
+    [mute, signers[0], "final"],
+  ] as const) {
+    const { id } = await net.deploy(callee, { signers: [key] });
+    const imports = { pay: { publisher: Purse.of(key).address, label: "pay", pin: id } };
+    const fate = await net.client.submit(front.call(net.network, { signers: [key], imports }));
+    assert.equal(gistOf(fate), expected);
+    if ("problem" in fate) assert.match(fate.problem.message, /built against/);
+  }
+});

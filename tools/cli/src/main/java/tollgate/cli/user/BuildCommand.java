@@ -60,7 +60,7 @@ final class BuildCommand implements Action {
         contents.put("conditions", conditions.toJson());
         contents.put(
             "reviewed",
-            new Reviewed().withBuilt(built, file, conditions, linking, target).toJson());
+            new Reviewed().withBuilt(built, file, conditions, linking, target).toBuiltJson());
         conditions
             .lines()
             .forEach(it -> console.progress("For TypeScript it is checked for " + it));

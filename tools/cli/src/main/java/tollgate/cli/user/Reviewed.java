@@ -10,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tollgate.cli.Failure;
 import tollgate.client.Callees;
 import tollgate.client.Lookups;
@@ -40,15 +42,38 @@ final class Reviewed {
 
   private final Map<Path, Optional<VerifiedProgram>> files = new HashMap<>();
 
-  Object toJson() {
+  /** The code that each import must run, if the built program's own safety depends on that. */
+  private @Nullable List<String> against;
+
+  Map<String, @Nullable Object> toJson() {
     return Json.object("code", List.copyOf(code.values()), "running", running);
+  }
+
+  /** For the file from which that program is deployed. */
+  Map<String, @Nullable Object> toBuiltJson() {
+    Map<String, @Nullable Object> json = toJson();
+    json.put("against", against);
+    return json;
   }
 
   /** Adds a program, and the imports that were found for it in files and on the network. */
   Reviewed withBuilt(
       BuiltProgram built, Path file, BuiltConditions conditions, Linking linking, Target target)
       throws IOException {
-    add(built, file, conditions, linking.imported(built, target));
+    Map<Integer, VerifiedProgram> imported =
+        add(built, file, conditions, linking.imported(built, target));
+    VerifiedProgram program = built.program();
+    String text = program.program().source();
+    if (!built.imports().isEmpty()
+        && Inspection.doubtAboutBuilt(program, Map.of(), text).isPresent()) {
+      boolean isSound =
+          imported.size() == built.imports().size()
+              && Inspection.objectionToBuilt(program, imported).isEmpty();
+      against =
+          isSound
+              ? new TreeMap<>(imported).values().stream().map(it -> it.hash().toString()).toList()
+              : List.of();
+    }
     for (var name : linking.lookedUp().entrySet()) {
       withRunning(name.getKey(), name.getValue(), target.session().lookups());
     }
@@ -89,7 +114,8 @@ final class Reviewed {
         "needsNoNotice", found.upgradable().isEmpty() && found.type().isUpgradable());
   }
 
-  private void add(
+  /** Returns the code of those imports that are known, by index. */
+  private Map<Integer, VerifiedProgram> add(
       BuiltProgram built,
       Path file,
       BuiltConditions conditions,
@@ -130,6 +156,7 @@ final class Reviewed {
               "conditions", conditions.toJson(),
               "needsNoNotice", needsNoNotice));
     }
+    return imported;
   }
 
   private Optional<VerifiedProgram> addSource(Path file) {
