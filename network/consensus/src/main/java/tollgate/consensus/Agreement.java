@@ -202,6 +202,12 @@ final class Agreement {
     }
   }
 
+  void onWantShort(int sender, Ballot checkpoint) {
+    if (certificates.isOpen(checkpoint) && isNear(checkpoint)) {
+      relay.onWantShort(sender, checkpoint);
+    }
+  }
+
   void onAppeal(int sender, Appeal appeal) {
     if (takeCertificates(sender, appeal.certificates())) {
       appeal.votes().stream()

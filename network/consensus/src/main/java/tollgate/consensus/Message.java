@@ -23,7 +23,7 @@ public sealed interface Message {
   int TAG_END = 0x40;
 
   /** The last tag that this release reads. Frames with later ones are passed over. */
-  int LAST_TAG = 21;
+  int LAST_TAG = 22;
 
   int ITEMS_MAX = 8192;
 
@@ -238,6 +238,11 @@ public sealed interface Message {
   /** Goes ahead of the answer to a roll call: the sender would make a poor stand-in. */
   record Unwilling() implements Message {}
 
+  /** Asks a checkpoint's relay for its {@link ShortSums short sum}, for which a client waits. */
+  record WantShort(Ballot checkpoint) implements Message {
+    static final int TAG = 22;
+  }
+
   default byte[] toFrame() {
     return Encoder.bytesOf(this::encode);
   }
@@ -265,6 +270,8 @@ public sealed interface Message {
       case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
       case Nomination m -> m.encode(out).bool(false);
       case Unwilling _ -> out.u8(19);
+      case WantShort m ->
+          out.u8(WantShort.TAG).nat(m.checkpoint.number()).hash(m.checkpoint.digest());
       case Lag m -> out.u8(18).nat(m.micros);
     };
   }
@@ -312,6 +319,7 @@ public sealed interface Message {
       case Blocks.TO_CREW_TAG ->
           new Blocks(
               Hop.TO_CREW, in.natUpTo(Crews.SIZE_MAX - 1), in.list(ITEMS_MAX, Block::decode));
+      case WantShort.TAG -> new WantShort(Ballot.checkpoint(in.nat(), in.hash()));
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

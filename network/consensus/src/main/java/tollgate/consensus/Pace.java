@@ -23,7 +23,7 @@ final class Pace {
   /** One late cut, after a collection or a slow sync, should change nothing. */
   private static final int SMOOTHING_CUTS = 16;
 
-  private static final long LIGHT_CUT_BYTES = 48 << 10;
+  static final long LIGHT_CUT_BYTES = 48 << 10;
 
   private final long cutMicros;
   private double runStrain;

@@ -160,6 +160,10 @@ final class Peers {
     send(place == 0 ? nearby : nearbyReversed, message);
   }
 
+  void sendToGroup(Message message, int place, IntPredicate only) {
+    send(Arrays.stream(place == 0 ? nearby : nearbyReversed).filter(only).toArray(), message);
+  }
+
   /** Begins with one member, if it is of our group. */
   void sendToGroupFrom(int first, Message message) {
     int start = Math.max(0, Arrays.binarySearch(nearby, first));
@@ -201,6 +205,15 @@ final class Peers {
 
   boolean reads(int peer, int tag) {
     return host.network().isLinked(peer) && host.network().understands(peer, tag);
+  }
+
+  /** Those of our group who are linked, and do not read a kind of frame. */
+  BitSet nearbyWhoLack(int tag) {
+    BitSet lacking = new BitSet(0);
+    for (int peer : nearby) {
+      lacking.set(peer, host.network().isLinked(peer) && !host.network().understands(peer, tag));
+    }
+    return lacking;
   }
 
   boolean isHeardSince(int peer, long momentMicros) {

@@ -6,11 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.consensus.Message.Vote;
 import tollgate.consensus.Roster.Duty;
 import tollgate.crypto.Ballot;
@@ -84,6 +86,7 @@ final class Relay {
   private final List<NavigableMap<Long, Map<Hash, Count>>> counts = new ArrayList<>();
 
   private final int[][] ballotsByKindAndSender;
+  private final Recent<Hash, Boolean> askedForShort = new Recent<>(BALLOTS_EACH_MAX);
   private long liedMicros = Peers.LONG_AGO;
   private int uncheckedSums;
 
@@ -135,8 +138,26 @@ final class Relay {
   Optional<Votes> shortCertificate(Ballot checkpoint) {
     Roster roster = rosterOf(checkpoint);
     int[] relays = roster == null ? new int[0] : roster.onDuty(context.ownGroup(), Duty.CHECKPOINT);
-    return Optional.ofNullable(find(checkpoint))
-        .flatMap(count -> count.shortSums.certificate(relays));
+    Count count = find(checkpoint);
+    Optional<Votes> sum = count == null ? Optional.empty() : count.shortSums.certificate(relays);
+    if (sum.isEmpty()
+        && roster != null
+        && !roster.isOfSmallCut()
+        && askedForShort.get(checkpoint.digest()) == null) {
+      askedForShort.put(checkpoint.digest(), true);
+      context.peers().send(relays, new Message.WantShort(checkpoint));
+    }
+    return sum;
+  }
+
+  /** Takes a request on a checkpoint that is open and near. It counts as a vote on it would. */
+  void onWantShort(int sender, Ballot checkpoint) {
+    Count count =
+        context.groups().of(sender) == context.ownGroup() ? countFor(sender, checkpoint) : null;
+    if (count != null) {
+      count.shortSums.onWanted(sender);
+      offerShortSum(count);
+    }
   }
 
   private void offerShortSum(Count count) {
@@ -144,7 +165,7 @@ final class Relay {
     if (!count.isHandedOn && count.shortSums.isWithinReach() && certificates.isOpen(ballot)) {
       int place = placeFor(ballot);
       if (place >= 0) {
-        count.shortSums.handOn(place, isCareful());
+        count.shortSums.handOn(Objects.requireNonNull(rosterOf(ballot)), place, isCareful());
       }
       onShortSum.run();
     }

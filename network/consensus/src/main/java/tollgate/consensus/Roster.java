@@ -57,6 +57,10 @@ final class Roster {
     return cutBytes;
   }
 
+  boolean isOfSmallCut() {
+    return cutBytes < Pace.LIGHT_CUT_BYTES;
+  }
+
   /** The members of a group who are believed to be up. No one changes the array. */
   int[] present(int group) {
     return candidates[group];

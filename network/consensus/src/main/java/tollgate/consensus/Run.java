@@ -131,6 +131,7 @@ final class Run implements Recovery.Progress {
   private void route(int peer, Message message) {
     switch (message) {
       case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
+      case Message.WantShort want -> agreement.onWantShort(peer, want.checkpoint());
       case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
       case Message.Nomination nomination -> agreement.onNomination(peer, nomination);
       case Message.Appeal appeal -> {

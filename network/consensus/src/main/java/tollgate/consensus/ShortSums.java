@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,10 +14,10 @@ import tollgate.crypto.Votes;
 /**
  * One checkpoint's sums of at least {@link Committee#overlap} votes, which short receipts need.
  *
- * <p>Each of a group's relays hands it one as soon as it can. A member verifies none until a client
- * of its own waits for that cut, so most cuts cost it no pairing. No one liar can withhold them: a
- * false or silent relay leaves the other, and a relay whose sum is spoilt finds out and sends
- * another.
+ * <p>Each of a group's relays hands out one as soon as it can. For a large cut it goes only to
+ * those who ask, and to those of release 0.8.0, who cannot. A member asks for one and verifies it
+ * only if a client of its own waits for that cut. No one liar can withhold them: a false or silent
+ * relay leaves the other, and a relay whose sum is spoilt finds out and sends another.
  */
 final class ShortSums {
   private final Context context;
@@ -25,7 +26,13 @@ final class ShortSums {
   private final Consumer<Runnable> checkLater;
   private final Map<Integer, Votes> bySender = new HashMap<>();
   private @Nullable Votes verified;
-  private boolean isHandedOn;
+
+  /** Those who want one, and those of them who have been sent the one that we hand on. */
+  private final BitSet wanting = new BitSet(0);
+
+  private final BitSet served = new BitSet(0);
+  private boolean hasCountedUnasked;
+  private @Nullable Votes handed;
 
   /** {@code onLie} hears of each sum that turns out false. */
   ShortSums(Context context, Tally tally, Runnable onLie, Consumer<Runnable> checkLater) {
@@ -41,6 +48,10 @@ final class ShortSums {
 
   void add(int sender, Votes sum) {
     bySender.put(sender, sum);
+  }
+
+  void onWanted(int member) {
+    wanting.set(member);
   }
 
   /** Whether our own tally has enough, if no one has lied. */
@@ -63,26 +74,41 @@ final class ShortSums {
     return Optional.ofNullable(verified);
   }
 
-  /** As a relay, sends our group the tally's sum, unless the full certificate is about to go. */
-  void handOn(int place, boolean isCareful) {
-    if (isHandedOn || tally.covers(context.committee().quorum())) {
+  /** As a relay, sends those who want it the tally's sum, unless the full one is about to go. */
+  void handOn(Roster roster, int place, boolean isCareful) {
+    if (!hasCountedUnasked) {
+      hasCountedUnasked = true;
+      wanting.or(
+          roster.isOfSmallCut()
+              ? context.groups().members(context.ownGroup())
+              : context.peers().nearbyWhoLack(Message.WantShort.TAG));
+    }
+    if (wanting.equals(served) || tally.covers(context.committee().quorum())) {
+      return;
+    }
+    if (handed != null) {
+      serve(handed, place);
       return;
     }
     Optional<Votes> sum =
         isCareful ? certificate(new int[0]) : tally.draft(context.committee().overlap());
-    if (sum.isPresent()) {
-      isHandedOn = true;
-      context.peers().sendToGroup(new Vote(sum.get()), place);
-    }
+    sum.ifPresent(it -> serve(it, place));
     if (!isCareful) {
-      checkLater.accept(() -> checkSent(sum, place));
+      checkLater.accept(() -> checkSent(sum, roster, place));
     }
   }
 
-  private void checkSent(Optional<Votes> draft, int place) {
+  private void serve(Votes sum, int place) {
+    handed = sum;
+    context.peers().sendToGroup(new Vote(sum), place, it -> wanting.get(it) && !served.get(it));
+    served.or(wanting);
+  }
+
+  private void checkSent(Optional<Votes> draft, Roster roster, int place) {
     if (draft.filter(this::takeIfTrue).isEmpty()) {
-      isHandedOn = false;
-      handOn(place, /* isCareful= */ true);
+      handed = null;
+      served.clear();
+      handOn(roster, place, /* isCareful= */ true);
     }
   }
 

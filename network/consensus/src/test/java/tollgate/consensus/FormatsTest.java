@@ -51,7 +51,8 @@ final class FormatsTest {
           new Message.Proposal(CUT, Bytes.ofText("signature"), VOTES, List.of(), true, NOMINATION),
           new Message.Lag(5),
           new Message.Unwilling(),
-          new Message.Blocks(Message.Hop.TO_CREW, 4, List.of(BLOCK)));
+          new Message.Blocks(Message.Hop.TO_CREW, 4, List.of(BLOCK)),
+          new Message.WantShort(Ballot.checkpoint(5, Hash.ZERO)));
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

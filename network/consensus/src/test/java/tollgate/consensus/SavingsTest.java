@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,41 @@ final class SavingsTest {
       assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
     }
     assertThat(cluster.members).allMatch(member -> count(member, "peers_ignored") == 0);
+  }
+
+  @Test
+  void aLargeCutsShortSumsGoOnlyToThoseWhoAskAndToThoseWhoCannot() {
+    Cluster cluster = new Cluster(1, 24, Tuning.STANDARD);
+    int older = 4;
+    Cluster.Member asker = cluster.get(9);
+    cluster.understands = (peer, kind) -> peer != older || kind != Message.WantShort.TAG;
+    cluster.awaitReady();
+    Set<Integer> sentTo = new HashSet<>();
+    Set<Ballot> proved = new HashSet<>();
+    Consumer<Ballot> ask =
+        ballot -> asker.consensus.shortCertificate(ballot).ifPresent(_ -> proved.add(ballot));
+    Cluster.Loss watch =
+        (from, to, message) -> {
+          if (message instanceof Vote(Votes votes)
+              && votes.ballot().kind() == Ballot.Kind.CHECKPOINT) {
+            if (from == asker.index && votes.count() == 1) {
+              asker.core.after(0, () -> ask.accept(votes.ballot()));
+            } else if (ShortSums.isShort(votes, cluster.committee)
+                && votes.count() < cluster.committee.quorum()) {
+              sentTo.add(to);
+              asker.core.after(5_000, () -> ask.accept(votes.ballot()));
+            }
+          }
+          return false;
+        };
+    for (int step = 0; step < 150; step++) {
+      cluster.loss = step < 75 ? null : watch;
+      cluster.leader().submit(40_000);
+      cluster.world.runFor(20_000);
+    }
+
+    assertThat(sentTo).containsExactlyInAnyOrder(older, asker.index);
+    assertThat(proved).hasSizeGreaterThan(20);
   }
 
   @Test
