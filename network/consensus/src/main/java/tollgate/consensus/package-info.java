@@ -17,7 +17,9 @@
  *       our disk, if its parent is notarized and skip certificates cover the views in between. Its
  *       blocks must also be sure to run: see {@link tollgate.consensus.Unrun}.
  *   <li><b>Finalize.</b> When the view before the current one is notarized, vote to finalize it,
- *       unless a skip vote of ours covers it. A finalized cut is final with all its ancestors.
+ *       unless a skip vote of ours covers it. A finalized cut is final with all its ancestors. A
+ *       quorum's own votes can show that before their sum is verified: see {@link
+ *       tollgate.consensus.Rider}.
  *   <li><b>Skip.</b> When the leader fails, vote to skip the current view.
  * </ol>
  *
