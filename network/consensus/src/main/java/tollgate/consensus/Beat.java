@@ -33,7 +33,7 @@ final class Beat {
   void onProposal(Cut cut) {
     long leastMicros = context.tuning().cutMicros() - ROUNDING_MICROS;
     long slowestMicros = (long) (Pace.SLOWDOWN_MAX * context.tuning().cutMicros());
-    long stepMicros = 1_000 * Math.clamp(cut.timeMs() - timeMs, 0, Integer.MAX_VALUE);
+    long stepMicros = 1_000L * Math.clamp(cut.timeMs() - timeMs, 0, Integer.MAX_VALUE);
     isSteady = cut.view() == view + 1 && stepMicros >= leastMicros && stepMicros <= slowestMicros;
     periodMicros += isSteady ? (stepMicros - periodMicros) / SMOOTHING_CUTS : 0;
     view = cut.view();
