@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,7 +17,7 @@ import tollgate.kernel.service.Term;
  */
 final class Callers {
   private final Set<Term> places = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Map<Term, Set<Integer>> passed = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Set<Integer>> passed = new IdentityHashMap<>();
   private final BitSet slots = new BitSet();
 
   /** The given slots are the parameters that stand for the caller. */
