@@ -21,7 +21,7 @@
 
 The last two fall on the thread that runs cuts, or on its helpers for a large cut. Against that, the collector no longer copies decoded entries while they wait, and the ledger finds them in its cache. Neither was measured, nor was a whole validator, nor a call of a service.
 
-**How it goes on.** This is the first step toward a deployment that stays flat from its socket to its receipt. `PackedBlock.unpack` is now the one place where a cut's entries become objects, and each step takes a reader away from it.
+**How it goes on.** [Rows over a block's bytes](rows-over-bytes.md) took the first two of these steps, in part, and replaced `PackedBlock`. This was the first step toward a deployment that stays flat from its socket to its receipt. `PackedBlock.unpack` is now the one place where a cut's entries become objects, and each step takes a reader away from it.
 
 1. Keep more columns beside the ids: each entry's offset, payer, window, program and weight. The check has them all.
 2. Let the doors' books and `BlockCosts` read those. They are the only readers of what the check decodes, so it can then work on offsets, and the first decoding goes.

@@ -21,7 +21,7 @@ final class Tensor {
   private int partCount;
 
   Tensor(int claimsMax) {
-    purses = new HashIndex(claimsMax + claimsMax / 2);
+    purses = new HashIndex(2 * claimsMax);
     firstParts = new int[claimsMax + 1];
     partPurses = new int[2 * claimsMax];
     partTokens = new long[2 * claimsMax];

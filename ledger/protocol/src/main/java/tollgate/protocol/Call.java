@@ -25,6 +25,9 @@ public final class Call {
   private final boolean isDirect;
   private final boolean publishes;
   private final boolean drawsAssets;
+  private final boolean concernsOwners;
+  private final boolean hasLongWindow;
+  private final boolean hasCeiling;
   private final Hash caller;
   private final Hash payer;
   private final long untilMs;
@@ -42,6 +45,9 @@ public final class Call {
     this.isDirect = direct != null;
     this.publishes = !instance.labels().isEmpty();
     this.drawsAssets = !instance.assetDemand().isEmpty();
+    this.concernsOwners = intent.concernsOwners();
+    this.hasLongWindow = intent.window().isLong();
+    this.hasCeiling = intent.ceiling().isPresent();
     this.caller = parties.caller();
     this.payer = parties.payer();
     this.untilMs = intent.window().untilMs();
@@ -104,7 +110,7 @@ public final class Call {
     try {
       List<Data> arguments = direct.loops().isEmpty() ? List.of() : intent.readArguments();
       boolean fits = direct.loops().isEmpty() || arguments.size() == direct.parameters().size();
-      Cost cost = fits ? direct.cost(arguments) : null;
+      Cost cost = fits ? program.costOf(direct, arguments) : null;
       return cost == null || cost.work() > ServiceLimits.WORK_MAX ? 0 : workOf(direct, cost);
     } catch (MalformedException | ArithmeticException _) {
       return 0;
@@ -148,6 +154,20 @@ public final class Call {
   /** Whether it draws any other asset than the token. */
   public boolean drawsAssets() {
     return drawsAssets;
+  }
+
+  /** As {@link Intent#concernsOwners}. */
+  public boolean concernsOwners() {
+    return concernsOwners;
+  }
+
+  /** As {@link Window#isLong}. */
+  public boolean hasLongWindow() {
+    return hasLongWindow;
+  }
+
+  public boolean hasCeiling() {
+    return hasCeiling;
   }
 
   public Hash caller() {

@@ -95,7 +95,7 @@ public final class Balances implements Purses {
     static final int RECEIPTS = 32;
 
     /** Each purse's debits, and then its credits. */
-    private long[] sums = new long[2 * purses.size()];
+    private long[] sums = new long[2 * (purses.size() + purses.size() / 4)];
 
     // The amounts of a batch. Credits are negative.
     private long[] tokens = new long[4 * RECEIPTS];

@@ -56,7 +56,7 @@ final class BareIds {
   void meet(Call call) {
     Intent intent = call.intent();
     if (areKept
-        && (intent.concernsOwners() || signers.hasRecordOfAny(call.parties()))
+        && (call.concernsOwners() || signers.hasRecordOfAny(call.parties()))
         && intent.change().isEmpty()) {
       bareIds.put(call.id(), intent.concernsOwners() ? intent.bareId() : call.id());
     }

@@ -157,6 +157,13 @@ record Books(
     return window.isLong() && machine.keepsId(id, window.judgedUntilMs());
   }
 
+  /** It seldom looks at the intent, which has left the processor's cache. */
+  boolean isJudged(Call call) {
+    return call.hasLongWindow()
+        ? isJudged(call.id(), call.intent().window())
+        : judged.contains(call.id(), call.untilMs());
+  }
+
   boolean isJudged(Hash id, Window window) {
     return judged.contains(id, window.untilMs()) || keepsId(id, window);
   }

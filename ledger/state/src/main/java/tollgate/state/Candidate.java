@@ -118,6 +118,9 @@ record Candidate(
    * Why it asks more of its payer than was signed for, if it does, by a tag that all clients read.
    */
   @Nullable Refusal refusalByCeiling(Tariff tariff) {
+    if (!call.hasCeiling()) {
+      return null;
+    }
     // It put up the deposit for its id when it was queued.
     boolean hasKeptId =
         waited.isQueued() && call.intent().window().takesDepositAt(waited.sinceMs());

@@ -97,8 +97,7 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public boolean isJudged(Candidate candidate) {
-    return !candidate.waited().isQueued()
-        && books.isJudged(candidate.id(), candidate.call().intent().window());
+    return !candidate.waited().isQueued() && books.isJudged(candidate.call());
   }
 
   @Override

@@ -73,7 +73,7 @@ final class Lookahead {
     }
     for (int i = from; i < to; i++) {
       Call call = order.get(i).call();
-      sum += call.id().w3() + call.payer().w3() + call.intent().window().fromMs();
+      sum += call.id().w3() + call.payer().w3();
     }
     loaded = sum;
   }

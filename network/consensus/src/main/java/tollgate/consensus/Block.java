@@ -73,6 +73,7 @@ public final class Block {
   private final Id id;
   private final byte[] payload;
   private final Bytes signature;
+  private long notedCost = -1;
 
   private Block(Id id, byte[] payload, Bytes signature) {
     this.id = id;
@@ -123,6 +124,16 @@ public final class Block {
   /** The payload, which no one may change. */
   public byte[] payload() {
     return payload;
+  }
+
+  /** Where the application may keep its {@link Application#costOf}, on the loop. */
+  public void noteCost(long cost) {
+    notedCost = cost;
+  }
+
+  /** That, or -1. */
+  public long notedCost() {
+    return notedCost;
   }
 
   int sizeBytes() {

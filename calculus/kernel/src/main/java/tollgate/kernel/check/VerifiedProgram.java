@@ -107,7 +107,7 @@ public final class VerifiedProgram implements Verdict {
   }
 
   /** As {@link Direct#cost}, of its own direct code. */
-  Cost costOf(Direct direct, List<Data> arguments) {
+  public Cost costOf(Direct direct, List<Data> arguments) {
     return fixedCost != null ? fixedCost : direct.cost(arguments);
   }
 

@@ -52,6 +52,11 @@ public final class BlockChecks {
       this.arrivedMicros = arrivedMicros;
     }
 
+    private void end(CheckedBlock found) {
+      result = found;
+      BlockCosts.onChecked(block, found);
+    }
+
     @Nullable CheckedBlock result() {
       return result;
     }
@@ -68,7 +73,6 @@ public final class BlockChecks {
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
-  private final BlockCosts costs = new BlockCosts();
   private Signers signers;
   private long earlyBytes;
   private boolean isChecking;
@@ -115,7 +119,7 @@ public final class BlockChecks {
     notYetFinal.put(block, check);
     List<Entry> vouched = own.remove(block.id().hash());
     if (vouched != null) {
-      check.result = CheckedBlock.of(block.lane(), Payload.in(block.payload()), vouched, 0);
+      check.end(CheckedBlock.of(block.lane(), Payload.in(block.payload()), vouched, 0));
     } else {
       early.add(check);
       earlyBytes += block.payload().length;
@@ -148,8 +152,7 @@ public final class BlockChecks {
   }
 
   public long costOf(Block block) {
-    Check check = notYetFinal.get(block);
-    return costs.of(block, check == null ? null : check.result);
+    return BlockCosts.of(block);
   }
 
   public void onDropped(Block block) {
@@ -298,7 +301,7 @@ public final class BlockChecks {
   private void finish(List<Check> batch, List<CheckedBlock> results) {
     long nowMicros = loop.nowMicros();
     for (int i = 0; i < batch.size(); i++) {
-      batch.get(i).result = results.get(i);
+      batch.get(i).end(results.get(i));
       metrics.time(Stage.BLOCK_CHECK, nowMicros - batch.get(i).arrivedMicros);
     }
     results.forEach(onChecked);

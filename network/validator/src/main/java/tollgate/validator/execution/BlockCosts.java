@@ -1,12 +1,7 @@
 package tollgate.validator.execution;
 
-import java.util.Map;
-import java.util.WeakHashMap;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Block;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Packed;
 import tollgate.protocol.Verdict;
 
 /**
@@ -17,21 +12,21 @@ final class BlockCosts {
   /** A little under a payment, which so counts for its bytes. */
   private static final long BYTES_PER_SIGNATURE = 300;
 
-  private final Map<Block, Long> known = new WeakHashMap<>();
+  private BlockCosts() {}
 
-  /** A block that is not checked yet is read, with nothing verified. */
-  long of(Block block, @Nullable CheckedBlock checked) {
-    return known.computeIfAbsent(
-        block,
-        _ ->
-            BYTES_PER_SIGNATURE
-                * (checked != null && checked.invalidEntries() == 0
-                    ? weightOf(checked.entries())
-                    : weightOf(Payload.in(block.payload()))));
+  /** Spares reading the block again. */
+  static void onChecked(Block block, CheckedBlock checked) {
+    if (checked.invalidEntries() == 0) {
+      block.noteCost(BYTES_PER_SIGNATURE * checked.signatureWeight());
+    }
   }
 
-  private static long weightOf(Packed entries) {
-    return IntStream.range(0, entries.count()).map(entries::signatureWeight).sum();
+  /** A block that is not checked yet is read, with nothing verified. */
+  static long of(Block block) {
+    if (block.notedCost() < 0) {
+      block.noteCost(BYTES_PER_SIGNATURE * weightOf(Payload.in(block.payload())));
+    }
+    return block.notedCost();
   }
 
   private static long weightOf(Payload payload) {

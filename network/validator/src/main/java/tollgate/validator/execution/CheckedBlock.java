@@ -27,6 +27,7 @@ public final class CheckedBlock {
   private final int count;
   private final int bytes;
   private final int programBytes;
+  private final int signatureWeight;
 
   private final @Nullable SwitchCertificate certificate;
   private final @Nullable Change change;
@@ -44,13 +45,16 @@ public final class CheckedBlock {
     this.change = change;
     int all = 0;
     int ofPrograms = 0;
+    int weight = 0;
     count = entries.count();
     for (int i = 0; i < count; i++) {
       all += entries.bytes(i);
       ofPrograms += entries.programBytes(i);
+      weight += entries.signatureWeight(i);
     }
     bytes = all;
     programBytes = ofPrograms;
+    signatureWeight = weight;
   }
 
   public CheckedBlock(int lane, Packed entries, int invalidEntries) {
@@ -105,6 +109,10 @@ public final class CheckedBlock {
 
   public int invalidEntries() {
     return invalidEntries;
+  }
+
+  public int signatureWeight() {
+    return signatureWeight;
   }
 
   int programBytes() {

@@ -82,6 +82,7 @@ class BlockChecksTest {
     world.runFor(MOMENT_MICROS);
 
     assertThat(checked).hasSize(2);
+    assertThat(early.getFirst().notedCost()).as("what spares a second reading").isEqualTo(600);
     assertThat(early).extracting(checks::costOf).containsOnly(600L);
     assertThat(List.of(block(sound), block(mixed))).extracting(checks::costOf).containsOnly(600L);
   }

@@ -2,7 +2,6 @@ package tollgate.sim.world;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import tollgate.host.fake.FakeLoop;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Executed;
@@ -59,9 +58,7 @@ public record Speed(long cutMicros, long deploymentMicros, long signatureMicros,
           cutMicros + deploymentMicros * cut.blocks().stream().mapToInt(CheckedBlock::count).sum();
       case List<?> all when !all.isEmpty() && all.getFirst() instanceof CheckedBlock ->
           all.stream().mapToLong(this::microsFor).sum();
-      case CheckedBlock block ->
-          signatureMicros
-              * IntStream.range(0, block.count()).map(block.entries()::signatureWeight).sum();
+      case CheckedBlock block -> signatureMicros * block.signatureWeight();
       case null, default -> 0;
     };
   }
