@@ -1,6 +1,6 @@
 # What running a contract costs, and what came off
 
-**Problem.** In 0.8.0 a service's call took 11 µs against a floor of about 3.5, and a plain one 37. Rules 9 then added a clock, lines and an order of turns, which no one had timed. The aim was to halve both. **It was missed on the freight workload:** about a fifth came off services, and an eighth off plain contracts. Timers and scans in large tables gained more.
+**Problem.** In 0.8.0 a service's call took 11 µs against a floor of about 3.5, and a plain one 37. Rules 9 then added a clock, lines and an order of turns, which no one had timed. The aim was to halve both. **It was missed on the freight workload:** about an eighth came off each. Timers and scans in large tables gained more.
 
 ## How it was measured
 
@@ -33,6 +33,17 @@ A timer took some fifty descents from its service's root. The order of turns ask
 
 The parts of a row were not timed apart. None changes a result, a tick or a stored byte. A shortcut still lists each node that it passes for the meter, and `RecordsTest` compares those counts between a warm cache and a cold one.
 
+## Bursts on a network
+
+Four validators of one core with the regions' delays took the book's calls for 100 s, at a mean of 5,000 a second, with 8,500 for 3 s in every 10. Each is one run, partly under a profiler, and neither was audited. The later build has the other stages' changes too.
+
+| | Unserved, of 485,028 | The longest wait | The host's load |
+|---|---|---|---|
+| `ffde0a95` | 44,678 | Over 30 s | 40 to 100 |
+| With these changes | None | 19 s, and under 9 until the last two bursts | 170 |
+
+The cores were full in each burst, and the calls themselves were an eighth of that. So the rate is carried, but **the wait has yet to be shown on a quiet host.** The meter allows 8,000 to 9,500 such calls a second, so about an eighth of the calls were queued for a moment. A mean of 9,000 would need other prices.
+
 ## What gained nothing
 
 | Tried | Result |
@@ -48,4 +59,4 @@ The parts of a row were not timed apart. None changes a result, a tick or a stor
 - **No method is large.** In the machine the largest takes 3%, and it takes sixty to make half. Reading, weighing and writing pages again in each cut is about a sixth.
 - **Each record written costs the tree about 4 µs,** and how many there are is part of the rules too.
 - **A row's leaf cannot be read ahead,** since only the call knows its key. In the book that was a third of a call.
-- **Until the optimiser gets to it, this code takes three times as long.** On a full core a quarter of its samples were still in such code after a minute.
+- **Until the optimiser gets to it, this code takes about three times as long.** On an overloaded core a quarter of its samples were still in such code after a minute.

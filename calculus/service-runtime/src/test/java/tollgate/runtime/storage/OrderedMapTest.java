@@ -66,6 +66,29 @@ class OrderedMapTest {
     assertThat(cold.records().flush()).hasSize(1);
   }
 
+  @Test
+  void aCursorSeesWhatChangesAheadOfIt() {
+    Random random = new Random(1);
+    OrderedMap map = opened();
+    TreeMap<Bytes, Bytes> model = new TreeMap<>();
+    for (int round = 0; round < 40; round++) {
+      change(map, model, random, 0, 4);
+      byte[] prefix = {(byte) (round % 4 * 85)};
+      OrderedMap.Cursor cursor = map.new Cursor(prefix, new byte[0]);
+      for (Bytes key = model.ceilingKey(Bytes.wrap(prefix));
+          key != null && key.array()[0] == prefix[0];
+          key = model.higherKey(key)) {
+        OrderedMap.Entry entry = cursor.next();
+        assertThat(Bytes.wrap(entry.key())).isEqualTo(key);
+        assertThat(Bytes.wrap(entry.value())).isEqualTo(model.get(key));
+        if (random.nextInt(8) == 0) {
+          change(map, model, random, 0, 3);
+        }
+      }
+      assertThat(cursor.next()).isNull();
+    }
+  }
+
   private static void change(
       OrderedMap map,
       NavigableMap<Bytes, Bytes> model,
