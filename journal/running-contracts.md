@@ -56,7 +56,7 @@ The cores were full in each burst, and the calls themselves were an eighth of th
 ## What stands in the way
 
 - **The meter fixes the machine's steps.** Each visit to a table's page is four ticks, and ticks decide what a cut holds. So every one of a plain deployment's 40 or so look-ups must still be made or counted, and a payment must still go through channels and tasks. Halving the machine needs rules that count what a deployment declares, as services' do.
-- **No method is large.** In the machine the largest takes 3%, and it takes sixty to make half. Reading, weighing and writing pages again in each cut is about a sixth.
+- **No method is large.** In the machine the largest takes 3%, and it takes 77 to make half. Reading, weighing and writing pages again in each cut is about a sixth.
 - **Each record written costs the tree about 4 µs,** and how many there are is part of the rules too.
 - **A row's leaf cannot be read ahead,** since only the call knows its key. In the book that was a third of a call.
 - **Until the optimiser gets to it, this code takes about three times as long.** On an overloaded core a quarter of its samples were still in such code after a minute.

@@ -97,7 +97,7 @@ public final class ServiceCut {
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
   private long recordTicks;
-  private final LongConsumer recordMeter = more -> recordTicks += more;
+  private final LongConsumer recordMeter = this::countRecord;
   private final Consumer<Hash> programMeter = this::countUse;
   private long callSinceMs = Long.MAX_VALUE;
   private @Nullable TurnOrder order;
@@ -557,6 +557,10 @@ public final class ServiceCut {
     if (isFirstUse(service.program().hash())) {
       ticks += Cost.ofLoadingProgram(service.program().bytes().length);
     }
+  }
+
+  private void countRecord(long more) {
+    recordTicks += more;
   }
 
   private void countUse(Hash program) {
