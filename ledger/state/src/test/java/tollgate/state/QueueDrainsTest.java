@@ -52,9 +52,9 @@ class QueueDrainsTest {
     Published desk =
         story.deploy("desk", "ends never { method pay(s: Stack) { deposit(s, owner) } }");
     String members =
-        "ends never { method ping() { }\nview text(): String<60000> { return \"%s\" } }";
-    List<Published> vast =
-        many(21, i -> story.deploy("vast" + i, members.formatted("x".repeat(60_000))));
+        "ends never { method ping() { }\nview text(): String<60000> { return \"%s\" } }"
+            .formatted("x".repeat(60_000));
+    List<Published> vast = many(21, i -> story.deploy("vast" + i, members));
     List<Entry> calls =
         many(
             90,
