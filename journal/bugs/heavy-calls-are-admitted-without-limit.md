@@ -14,7 +14,7 @@
 - A heavy call needs the work ahead of it to be about a second's, at the rate that cuts have lately shown. Only its own line counts, with what is on its way.
 - Any call is turned away from a long line once the queue is well on its way to the bound, but only at a door whose own lane has its part in that.
 
-**After.** The tester's script for the first ran again, once. The queue held 47 to 88 calls, 34 to 53 ran a second, and the median one that got in waited 1.6 to 2.2 s. None was left over, and all 35,000 payments had their receipts. The script for the second was not run again.
+**After.** The tester's script for the first ran again, once. The queue held 47 to 88 calls, 34 to 53 ran a second, and the median one that got in waited 1.6 to 2.2 s. None was left over, and all 35,000 payments had their receipts. Its control, with light calls, had none turned away. The script for the second was not run again.
 
 **Options that were not taken.**
 

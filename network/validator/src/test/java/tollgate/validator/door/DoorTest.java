@@ -20,6 +20,8 @@ class DoorTest {
             Denial.LAGGING,
             Denial.CROWDED,
             Denial.PAYER_QUEUED,
+            Denial.WORK,
+            Denial.LINE,
             Denial.DISK,
             Denial.IDS);
     assertThat(Door.isShut(Door.UNDECIDED)).isFalse();
