@@ -114,7 +114,7 @@ the check on S and the cache failed these tests. C2SP's 914 CCTV cases (86 valid
 
 ## No room was found for 0.9.0
 
-Signatures are the largest stage of a service call, at 12 to 19 µs by the machine, against a floor of 3.7. That floor is for a Zen 5 core whose four vector pipes serve one thread. These are the best hundredth of 3,000 rounds on a shared Zen 4, which has two pipes for full vectors, and whose other thread was in use. Like runs differed by a fifth.
+Signatures are the largest stage of a service call, at 12 to 19 µs by the machine, against a floor of 3.7. That floor is for a Zen 5 core whose four vector pipes serve one thread. These are the best hundredth of 3,000 rounds on a shared Zen 4, which has two pipes for full vectors, and whose other thread was probably in use. Like runs differed by a fifth.
 
 | ns for eight lanes | As it is | Limbs on cache lines | And the loop unrolled | No bounds checks |
 |---|---|---|---|---|

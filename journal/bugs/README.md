@@ -8,40 +8,30 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java). [`SquattersTest.noShopIsPaidWhoseOrderBounced`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) is expected to fail |
 | [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
-| [A liar's small calls of a program with many names make every payment wait](dear-calls-stall-honest-leaders.md) | `liars/dear-calls-stall-honest-leaders` | none yet. The simulator has a cost for signatures, and none for making a call |
-| [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail |
+| [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail. [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) passes |
 | [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail |
-| [The explorer lists an enumeration as `String<24>`, and verifies nothing](explorer-shows-the-ledgers-types.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [The explorer verifies nothing](explorer-shows-the-ledgers-types.md) | K18 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts): "a balance that its validator has changed is not shown" is expected to fail |
 | [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java), [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) are expected to fail |
-| [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) is expected to fail. [`WaitingTest.queuedCallsOfOneVastImportShareACut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) covers the part that is fixed |
+| [In a full ledger, trials that fail late hold all plain contracts for free](free-trials-hold-plain-contracts.md) | none | [`FullLedgerTest.andHoldNoOtherCallUp`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) is expected to fail. [`FullLedgerTest.trialsThatFailLateShareACut`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) covers the part that is fixed |
 | [A stranger who fills the ledger stops other services' new rows](full-ledger-stops-new-rows.md) | none | [`NoRoomTest.aStrangerWhoFillsTheLedgerStopsNoOtherService`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A leader that keeps the queue full can keep out a large block for its term](full-queue-excuses-a-censor.md) | none | [`UnrunTest.aFullQueueExcusesNoCensorOfALargeBlock`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) is expected to fail |
 | [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts). [`HandoverListTest.aCommitteeOf300CanChangeDailyForTwelveYears`](../../network/schema/src/test/java/tollgate/schema/HandoverListTest.java) is expected to fail |
 | [Each ended service leaves a record for good](kept-labels-fill-the-ledger.md) | none | [`AfterTheEndTest.norDoLaterOnes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) is expected to fail |
-| [The libraries pay a contract that the command refuses to call](libraries-pay-a-flawed-contract.md) | none | [`FlawedCalleeTest.soNoPaymentToItIsSigned`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java) is expected to fail. TypeScript has no test, since nothing that it is given tells a sound pin from a flawed one |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
 | [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told |
-| [Five other refusals are tagged `no-room`](no-room-has-six-meanings.md) | none | [`NoRoomTest.aCeilingIsNotTakenForAFullLedger`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) |
-| [One flipped bit loses some of a validator's cuts for good](one-bit-loses-a-validators-cuts.md) | `one-bit-loses-a-validators-cuts` | [`CutLogFaultsTest.oneBitInAVotersOpenFileCostsOnlyItsChunk`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`CutLogFaultsTest.andThatChunkIsAGapToBeFilled`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
 | [A validator whose links lose its blocks ends a sound leader's term](one-word-ends-a-sound-term.md) | none | [`ObjectionsTest.oneWhoseLinksLoseItsBlocksEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
-| [A later payment can pass a queued call that needs the same money](payments-pass-queued-calls.md) | none | [`WaitingTest.aBidderCannotCallAQueuedBidOffByEmptyingItsPurse`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) is expected to fail |
+| [A draw on an asset can pass a queued freeze](payment-passes-a-queued-freeze.md) | none | [`EarmarksTest.aDrawStaysBehindAQueuedFreeze`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) is expected to fail |
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
-| [The compiler passes a price that is skipped in a timer, or whose change it cannot follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) and `norOneWhoseChangeGoesToTheCallerUnderAnotherName` are expected to fail |
-| [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | none | [`TrustedValuesTest.withANegativeIndex`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java), [`TrustedValuesTest.withADivisorOfNothingBehindATest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java) are expected to fail |
-| [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`LackedCutsTest.everyDiskIsReplacedAsSoonAsTheLastIsReady`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
+| [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | K85 | [`TrustedValuesTest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java). Its `behindATestThatTheStateDecides` is expected to fail |
 | [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
-| [On a slow disk, the wait for one leap to be saved causes more leaps](slow-save-causes-another-leap.md) | none | [`SlowLandingTest.theWaitForOneLeapToBeSavedIsNoReasonForAnother`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLandingTest.java) |
 | [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A stranger who listens on an open name can have others' calls on it refused](squatter-has-calls-refused.md) | none | [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail |
 | [The targets for waits and rates are missed](targets-are-missed.md) | none | none. Speed is shown by benchmarks, and [the manual](../../docs/performance.md#repeating-them) says how to repeat them |
-| [One payment, signed by two sets of an account's keys, can run twice](twins-both-run.md) | none | [`AccountsTest.twinsThatAreSentAsBytesPayOnce`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) is expected to fail |
-| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.twoSplitsThatATestCovers`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
+| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
-| [A full ledger locks a safe that needs many votes, and ways out are not paid for](way-out-runs-out.md) | K10, `K10-full-ledger-locks-a-safe`, `unpaid-ways-out-fill-the-ledger` | [`FullLedgerTest.norOneThatNeedsSixVotes`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) is expected to fail |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
@@ -57,7 +47,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
-| [A sound plain program with a stack in a map can be refused as unsafe](stack-in-a-map-refused-as-bytes.md) | none | [`AuditTest.aStackInAMapBesideACallersNumberIsNoFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
 | [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
@@ -78,16 +67,16 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
+| [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A purse that an earlier release bound to a program with imports takes any pins](old-bound-purse-takes-any-pins.md) | none | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out. [`OldCodeTest.theKeyOfABoundPurseCannotPayAServiceOfItsOwn`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) is expected to fail: the key pays all 900 to a service of its own |
 | [A network keeps the flaws of its old rules until it switches](old-rules-keep-their-flaws.md) | none | none is expected to fail. Released rules never change, so nothing could make one pass. Each linked bug has a test of its fix |
-| [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
+| [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
-| [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Cuts that everyone has pruned are lost, and a network that lacks some cannot be replayed](pruned-cuts-cannot-be-replayed.md) | K10 | [`LastCopyTest.aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) shows a late archive's gap |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Images of over half the disks, on rebooted machines, can fork history](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended |
-| [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19, K16 | none: the fault is in released builds |
@@ -100,19 +89,25 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [An account file did not find its keys through a link](account-file-loses-its-keys-through-a-link.md) | `account-file-loses-its-keys-through-a-link` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [`account show` said that a revoked key signs for a second purse](account-show-names-a-revoked-key-for-a-second-purse.md) | `account-show-names-a-revoked-key-for-a-second-purse` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [An archive that sees a fork keeps the other branch's cuts](archive-keeps-the-other-branchs-cuts.md) | `archive-keeps-the-other-branchs-cuts` | [`ForkTest.anArchiveKeepsNoCutOfAnotherBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [The audit blamed the ledger for refusing a bid behind a queued close](audit-misjudges-a-bid-behind-a-queued-close.md) | none | [`ServicesAuditTest.soMayOneBeInTheCutOfItsCloseOnlyIfThatWasQueued`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
 | [The brake keeps a lying leader from being replaced](brake-shields-a-lying-leader.md) | none | [`BrakeTest`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) |
 | [A busy account's payment with a chosen nonce was never sent](busy-account-can-never-pay.md) | `money/busy-account-can-never-pay` | [`twins.test.ts`](../../clients/typescript/test/twins.test.ts). The Java library has the same change, and no test of it |
 | [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
 | [A follower of a follower calls heights of seconds ago pruned](chained-follower-calls-new-receipts-pruned.md) | `chained-follower-calls-new-receipts-pruned` | [`ChainedFollowersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChainedFollowersTest.java), [`DenialsTest.followersWaitForASourceThatSeeksUnlessTheyWaitInACircle`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java) |
 | [A reopened ledger lost the plain contracts' clock, if none had run yet](clock-is-lost-before-the-first-run.md) | none | [`ExtremeHistoriesTest.aReopenedLedgerHasTheClockOfOneThatHasRunNothing`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
+| [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java). [`SquattersTest.noShopIsPaidWhoseOrderBounced`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [A deadline beat the short call of a payer with many runs](deadline-beats-a-busy-payer.md) | none | [`WaitingTest.aDeadlineWaitsForTheCallOfABusyPayer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [One liar's dear blocks make payments wait under honest leaders](dear-blocks-stall-honest-leaders.md) | none | [`DearLanesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearLanesTest.java) |
+| [A liar's small calls of a program with many names make every payment wait](dear-calls-stall-honest-leaders.md) | `liars/dear-calls-stall-honest-leaders` | [`VerdictsTest.aCheckMakesNoneOfAnEntrysNames`](../../network/validator/src/test/java/tollgate/validator/execution/VerdictsTest.java) and [`IntakeTest.copiesOfACallWithManyNamesShareOneCall`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java). They count bytes allocated |
 | [Doors turned a revocation away in a full ledger, or behind its own payer](doors-turn-away-a-revocation.md) | `full-ledger-turns-away-a-revocation`, K33 | [`WaitingTest.aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [The explorer misreported refusals, signers and values](explorer-misreports-signers-and-values.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [A payment that an account's first key built again paid twice](first-key-pays-twice.md) | `money/first-key-pays-twice` | [`AccountsTest.soDoesOneThatTheAccountsFirstKeyBuildsAgain`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), and its twin in [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A `return` in a cell's first value left later cells blank](first-value-return-skips-cells.md) | `contracts/first-value-return-skips-cells` | [`HonestServicesTest.noFirstValueReturnsBeforeTheOthersAreSet`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `theAdviceForAFirstValueThatCanFailGivesSoundCode` |
+| [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [In a full ledger an escrow refunded the shipper although delivery was confirmed](full-ledger-turns-an-escrow.md) | `K3-full-ledger-turns-an-escrow`, K3 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A slip could name a guardian whom no one holds](guardian-in-hexadecimal.md) | `guardian-in-hexadecimal` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A validator at half the network's speed sometimes opened its door](half-speed-passes-its-trial.md) | none | [`LeapsTest.aSlowValidatorStaysNearAndShutsItsDoorUntilItKeepsUp`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
+| [Doors admit heavy calls far faster than they run, until the queue stops all payments](heavy-calls-are-admitted-without-limit.md) | none | [`HeavyCallsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/HeavyCallsTest.java), [`QueueRoomTest`](../../network/validator/src/test/java/tollgate/validator/door/QueueRoomTest.java) |
 | [A heavy entry beside a long queue halted every validator](heavy-entry-behind-a-queue-halts-all.md) | `ledger/payout-behind-a-queue-halts-all`, `limits/long-queue-and-a-large-call-halt-all` | [`QueueAtItsLimitsTest.entriesThatOutweighWhatTheQueueLeavesOfACutRunLater`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java), and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [An honest upgrade's source was called false](honest-upgrade-called-false.md) | `contracts/honest-upgrade-called-false`, `user/upgrade-posts-code-that-call-then-refuses` | [`HonestServicesTest.anUpgradeOfAServiceWhoseTimerMayAbortHasATrueSource`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `soHasOneWhoseImportsFileGivesOtherCostsThanTheLedger` |
 | [A node below `minHeight` denies a confirmed deployment on the intent routes](intent-read-ignores-min-height.md) | `intent-read-ignores-min-height` | [`MinHeightTest`](../../network/api/src/test/java/tollgate/api/MinHeightTest.java) |
@@ -125,15 +120,20 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A validator that leaves the committee deletes its last cuts](leaver-drops-its-last-cuts.md) | `leaver-drops-its-last-cuts` | [`RunningHandoverTest.aLeaverKeepsItsLastCutsThoughItsPowerFails`](../../tools/sim/src/test/java/tollgate/sim/stories/RunningHandoverTest.java) |
 | [One validator's word made `account show` name a revoked key](liar-hides-a-replaced-owner.md) | `liar-hides-a-replaced-owner` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [One liar's blocks run honest validators out of heap](liars-blocks-fill-honest-heaps.md) | none | [`LiarsHeapTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LiarsHeapTest.java) |
+| [The libraries paid a contract that the command refuses to call](libraries-pay-a-flawed-contract.md) | K8 | [`FlawedCalleeTest`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java), [`AuditTest.nothingIsSentToAFalseSourceByAnyWay`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`AuditTest.aLibraryThatHasPaidAServiceStopsOnceAnUpgradeBringsAFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A limited key could not be given a method of `lot/7`](limited-key-cannot-name-a-label-with-a-slash.md) | `limited-key-cannot-name-a-label-with-a-slash` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A limited key signed a file that could never run](limited-key-signs-a-file-that-can-never-run.md) | `limited-key-signs-a-file-that-can-never-run` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [Restored disks fork with no reboot, if systemd has cleared shared memory](logout-lets-restore-fork.md) | `logout-lets-restore-fork` | [`SharedVoteTraceTest.theLastVoteOutlastsALogoutButNotAnErasure`](../../network/node/src/test/java/tollgate/node/host/SharedVoteTraceTest.java) |
+| [A bid was refused by a lot that another service's timer was about to extend](lot-is-called-retired-before-its-extension.md) | none | [`TimersInLineTest.aLotIsNotCalledRetiredWhileAnotherServicesTimerMayExtendIt`](../../ledger/state/src/test/java/tollgate/state/TimersInLineTest.java) |
 | [Under `nice`, a validator that ran as root raised its background threads above the rest](lowering-a-priority-raised-it.md) | none | [`BackgroundPriorityTest.aThreadThatIsAlreadyLowerStaysSo`](../../network/node/src/test/java/tollgate/node/BackgroundPriorityTest.java) |
 | [In a full ledger the merge ran calls](merge-runs-a-call.md) | K87 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [`name` said that another could take an ended service's label](name-says-another-can-take-the-label.md) | `name-says-another-can-take-the-label` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [When the last validator stops, the critical alert clears](no-critical-alert-when-all-are-down.md) | `no-critical-alert-when-all-are-down` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
+| [Five other refusals are tagged `no-room`](no-room-has-six-meanings.md) | none | [`NoRoomTest.aCeilingIsNotTakenForAFullLedger`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java), and one assertion in the tests of each other reason |
 | [One start of an earlier release deleted confirmed receipts](old-release-eats-new-history.md) | `operator/old-release-eats-new-history` | [`DataFolderTest.aFolderThatAReleaseHasWrittenInIsClosedToThoseBeforeIt`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [One bit in the list of a sealed file lost all of its cuts](one-bit-in-a-sealed-file-loses-all-its-cuts.md) | `one-bit-in-a-sealed-file-loses-all-its-cuts` | [`CutLogFaultsTest.oneBitInTheListOfASealedFileCostsAVoterNoCut`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
+| [One flipped bit loses some of a validator's cuts for good](one-bit-loses-a-validators-cuts.md) | `one-bit-loses-a-validators-cuts` | [`CutLogFaultsTest.oneBitInAVotersOpenFileCostsOnlyItsChunk`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`CutLogFaultsTest.andThatChunkIsAGapToBeFilled`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`LackedCutsTest.aDamagedChunkIsFetchedAgain`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
+| [One queued call could halt all plain contracts for good](one-call-halts-all-plain-contracts.md) | none | [`QueueDrainsTest.runsGoOnThoughLookingAtTheCallBehindThemFillsEachCut`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) |
 | [Behind a proxy, one client's bad requests end the others' streams](one-clients-bad-requests-end-all-streams.md) | `one-clients-bad-requests-end-all-streams` | [`MultiplexerTest.noNumberOfBadRequestsEndsAnotherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [One old balance took the last payments out of a day's statement](one-follower-cuts-a-statement-short.md) | `one-follower-cuts-a-statement-short` | [`PaymentReportsTest.anOldBalanceDoesNotShortenAPeriodThatIsOver`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [Any one liar in a crew silences it](one-liar-silences-its-crew.md) | none | [`CrewsTest.norDoThoseThatAtOnceTellTheirCrewsToStandDown`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
@@ -145,9 +145,12 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A passkey whose signatures validators refuse got an address](passkey-that-cannot-sign-gets-an-address.md) | `passkey-that-cannot-sign-gets-an-address` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
 | [A passkey with no public key got an address that no one could spend](passkey-with-no-public-key-loses-money.md) | `passkey-with-no-public-key-loses-money` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
 | [`no-receipt` gave a last moment, and the payment ran after it](payment-runs-after-its-last-moment.md) | `payment-runs-after-its-last-moment` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
+| [A later payment can pass a queued call that needs the same money](payments-pass-queued-calls.md) | none | [`WaitingTest.aBidderCannotCallAQueuedBidOffByEmptyingItsPurse`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java), [`EarmarksTest`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [Posting an upgrade that adds an import made the queued calls behind it late](posted-upgrade-makes-timely-bids-late.md) | `posted-upgrade-makes-timely-bids-late` | [`WaitingTest.norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [The compiler passed a price that is skipped in a timer, or whose change it could not follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), and the three tests after it |
 | [A guardian's proposal read as the account's own call](proposal-passes-for-the-owners.md) | `proposal-passes-for-the-owners` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [One liar's queue shuts every lane](queue-shuts-all-lanes.md) | none | [`UnrunTest.aLaneWithinItsShareFitsWhateverAnotherOwes`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
+| [A late bid passed the close because it had been queued for 10 s](queue-uses-up-the-patience-for-timers.md) | none | [`TimersInLineTest.aLateBidThatWaitedForLongStillWaitsForTheTimersBeforeTheClose`](../../ledger/state/src/test/java/tollgate/state/TimersInLineTest.java) |
 | [A timely bid was lost if a service passed it on](queued-bid-loses-through-a-broker.md) | `K1-queued-bid-loses-through-a-broker`, K1 | [`WaitingTest.aPlainDeadlineWaitsForABidThatAServicePassesOn`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A queued deployment that outlived its long window halted every validator](queued-call-outlives-its-window.md) | `halts/queued-call-outlives-its-window-and-halts-all` | [`QueueAtItsLimitsTest.aQueuedRunOutlivesItsLongWindow`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java) and `aQueuedPaymentRunsInTheCutThatRefundsItsId`, and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [A timely bid failed the test of `now()`](queued-call-sees-a-late-clock.md) | `K14-queued-call-sees-a-late-clock`, K14 | [`WaitingTest.aQueuedCallSeesTheTimeAtWhichItWasFinal`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
@@ -157,6 +160,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A recovery from disaster hung if both survivors had just leapt](recovery-hangs-after-survivors-leapt.md) | none | [`SkippedHeightsTest.aRecoveryEndsThoughBothSurvivorsHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A guardian took an account although its cancel was final in time](recovery-overtakes-a-final-cancel.md) | `recovery-overtakes-a-final-cancel` | [`WaitingTest.aFinishStaysBehindACancelThatWasFinalInTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [Renewing a limited key stopped its bot](renewing-a-limited-key-stops-the-bot.md) | `renewing-a-limited-key-stops-the-bot` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`LackedCutsTest.everyDiskIsReplacedAsSoonAsTheLastIsReady`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
 | [Replacing one guardian lowered their threshold and their delay](replacing-a-guardian-weakens-recovery.md) | `money/replacing-a-guardian-weakens-recovery` | [`AccountsTest.replacingAGuardianKeepsTheirThresholdAndDelay`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [Replacing a key turned two of three into one of three](replacing-a-key-silently-lowers-the-threshold.md) | `replacing-a-key-silently-lowers-the-threshold` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [After a leap, a copy of what has run waits out its time and is called pending](resend-after-a-leap-stays-pending.md) | `resend-after-a-leap-stays-pending` | [`WaitersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WaitersTest.java) |
@@ -169,6 +173,8 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A validator never fetched the cuts that it had skipped](skipped-cuts-were-never-fetched.md) | none | [`SkippedHeightsTest.skippedCutsAreFetchedLaterThoughOneSourceLies`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A validator called a deployment `unknown` while it was still fetching its receipt](skipped-intent-is-denied.md) | none | [`LeapsTest.whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [`spares` counts a validator whose disk is too slow to vote in time](slow-disk-counts-as-spare.md) | `slow-disk-counts-as-spare` | [`WhoIsOutTest.ifThereIsASpareThenOneMoreCanStop`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
+| [On a slow disk, the wait for one leap to be saved causes more leaps](slow-save-causes-another-leap.md) | none | [`SlowLandingTest.theWaitForOneLeapToBeSavedIsNoReasonForAnother`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLandingTest.java) |
+| [A sound plain program with a stack in a map could be refused as unsafe](stack-in-a-map-refused-as-bytes.md) | none | [`AuditTest.aStackInAMapBesideACallersNumberIsNoFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`SoundSourcesTest`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java) |
 | [A statement put each of a service's references on every payment to that payee](statement-books-an-invoice-on-other-payments.md) | `statement-books-an-invoice-on-other-payments` | [`PaymentReportsTest.eachInvoiceOfABatchIsBookedOnce`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`BookingTest`](../../ledger/protocol/src/test/java/tollgate/protocol/BookingTest.java) |
 | [`statement` crashed for a purse with over 100 assets](statement-crashes-past-100-assets.md) | `statement-crashes-past-100-assets` | [`PaymentReportsTest.aStatementHasMoreThanAPageOfAssets`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [After a handover, `statement --against` refused a true balance](statement-refuses-its-own-balance-after-a-handover.md) | `statement-refuses-its-own-balance-after-a-handover` | [`PaymentReportsTest.aBalanceFromAfterAHandoverSuitsAnOlderNetworkFile`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
@@ -176,12 +182,15 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A stranger's text showed as the payer's, on money that a service paid](stranger-writes-a-payers-reference.md) | `stranger-writes-a-payers-reference` | [`PaymentReportsTest.whatAServiceCollectsHasNoPayersReference`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [`submit` paid, and then exited with an error](submit-fails-after-paying.md) | `submit-fails-after-paying` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A call with a thousand rows was refused in an empty ledger](thousand-rows-are-refused.md) | none | [`LateCallsTest.andACallThatGoesThroughAThousandRows`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [One payment, signed by two sets of an account's keys, can run twice](twins-both-run.md) | none | [`BareIdsTest`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java), [`AccountsTest.twinsThatAreSentAsBytesPayOnce`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A typed call threw after it had run and paid](typed-call-throws-after-it-has-paid.md) | `typed-call-throws-after-it-has-paid` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`PaymentReportsTest.aCallsReceiptIsShownThoughItsMessagesCannotBeRead`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [A few small deployments stalled every validator for ten seconds](unmetered-work-stalls-cuts.md) | `contracts/deadline-search-stalls-cuts`, `contracts/timer-walks-its-else-unmetered`, `contracts/outlet-analysis-is-quadratic` | [`UnmeteredWorkTest`](../../ledger/state/src/test/java/tollgate/state/UnmeteredWorkTest.java), which holds what a cut allocates to its ticks |
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [The command paid a flawed contract that lay behind a plain upgrade](upgrade-hides-a-flawed-callee.md) | `clients/upgrade-hides-a-flawed-callee` | [`DeceptionTest.aFlawedContractBehindAPlainUpgradeIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`verify` called a sound proof of an account's owners damaged](verify-calls-a-sound-account-proof-damaged.md) | `verify-calls-a-sound-account-proof-damaged` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A validator with `archive` never fetched the cuts that it skipped, and its status hid the gap](voting-archive-never-fetches-skipped-cuts.md) | `voting-archive-never-fetches-skipped-cuts` | [`VotingArchiveTest.oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [A full ledger locks a safe that needs many votes, and ways out are not paid for](way-out-runs-out.md) | K10, `K10-full-ledger-locks-a-safe`, `unpaid-ways-out-fill-the-ledger` | [`FullLedgerTest.norOneThatNeedsSixVotes`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java), [`FullLedgerTest.aWayOutIsRefilledByWhatItsContractFrees`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java), [`FullLedgerTest.aDeployerCanBuyALargerOneAndGetsItsDepositBack`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) |
+| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A follower that was behind took its sources of 0.7.0 for failing](old-source-refuses-a-leap.md) | none | [`SourceLinksTest`](../../network/node/src/test/java/tollgate/node/SourceLinksTest.java) |
 | [A read within 2 ms of a drift was answered from the drifted state](read-right-behind-a-drift.md) | none | [`FailingReadsTest.aReadRightBehindADriftIsNotAnsweredFromIt`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [An import's answer with a stack and a member was not tested, or did not compile](answers-with-stacks-and-members.md) | none | [`GeneratedSourcesTest`](../../calculus/soundness/src/test/java/tollgate/soundness/services/GeneratedSourcesTest.java) |
@@ -885,7 +894,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A wide cut checked the same programs for every call](wide-cuts-thrash-programs.md) | `kernel/wide-cuts-thrash-programs` | [`ServiceWorkTest.aWideCutChecksEachProgramOnce`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A payout from 100 homes is booked as a release](wide-payout-is-no-payment.md) | `commands/K13-wide-payout-is-no-payment`, K13 | [`ItemsTest.aPayoutFromManyHomesIsAPayment`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [An address that is pasted for a `Wide` amount is signed as a number of 77 digits](wide-takes-an-address.md) | `commands/wide-takes-an-address` | [`DeceptionTest.anAddressIsNeitherANumberNorAnAsset`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
-| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness took a dropped connection for a handover](witness-blackout-came-early.md) | `promises/early-blackout` | [`test_closing.py`](../../tools/witness/tests/test_closing.py) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
