@@ -149,6 +149,7 @@ abstract sealed class Node permits Branch, Page, Payload {
   }
 
   /** Brings its own fields into the processor's cache, from its class to its last. */
+  @SuppressWarnings("ReferenceEquality")
   final int touch() {
     return (this instanceof Branch ? 1 : 0)
         + (int) generation

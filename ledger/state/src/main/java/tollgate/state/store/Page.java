@@ -402,6 +402,7 @@ final class Page extends Node {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void listFrom(int at) {
     int[] renewed = section == Section.PURSES ? directory : Directory.renewed(directory, this, at);
     // Storing the same array again would still cost the collector a card to scan.

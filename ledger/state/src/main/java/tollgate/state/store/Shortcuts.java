@@ -87,6 +87,6 @@ final class Shortcuts {
   }
 
   private static int placeOf(int prefix, @Nullable Page[] table) {
-    return (int) (Integer.toUnsignedLong(prefix) * table.length >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(prefix) * table.length) >>> Integer.SIZE);
   }
 }
