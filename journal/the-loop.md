@@ -29,7 +29,7 @@ Whatever runs once a cut or a tick is optimised only [after 16,384 calls](cost-o
 | **One block for each cut,** in a busy committee under 12. See below | Frames fell from 238 to 192 on four, and from 670 to 515 on seven |
 | **Finalizations ride** with the next pairing, in the same committees. See below | Two sums of the same voters take 1,150 µs, and of other voters 1,540, where one takes 1,060. On a real network 85% of finalizations were put off |
 | **A crew's later members verify only if their turn comes** | About 150 lone signatures a second fewer on 300, by count |
-| **A large cut's short sums go only to those who ask** | On 300, with the row above and full receipts: 834 frames to 796, and 546/749 ms to 543/762. That trial had it for all cuts |
+| **A large cut's short sums go only to those who ask** | On 300, with the row above and full receipts: 834 frames to 813, and 546/749 ms to 539/754. An earlier trial gave 796 frames, since bundles vary as much from run to run |
 | **Links share one buffer to read into.** Each read had cleared 32 KiB | 1.7% of the loop's samples on twelve |
 
 | Together, on real processes, with no start-up cache | Before | After |
