@@ -35,14 +35,15 @@ The parts of a row were not timed apart. None changes a result, a tick or a stor
 
 ## Bursts on a network
 
-Four validators of one core with the regions' delays took the book's calls for 100 s, at a mean of 5,000 a second, with 8,500 for 3 s in every 10. Each is one run, partly under a profiler, and neither was audited. The later build has the other stages' changes too.
+Four validators of one core with the regions' delays took the book's calls for 100 s, at a mean of 5,000 a second, with 8,500 for 3 s in every 10. Each is one run, partly under a profiler, and none was audited. The later builds have the other stages' changes too.
 
 | | Unserved, of 485,028 | The longest wait | The host's load |
 |---|---|---|---|
 | `ffde0a95` | 44,678 | Over 30 s | 40 to 100 |
 | With these changes | None | 19 s, and under 9 until the last two bursts | 170 |
+| `7a8d209a` | 18,958 | Over 30 s, and under 3 in the last two bursts | 110 to 125 |
 
-The cores were full in each burst, and the calls themselves were an eighth of that. So the rate is carried, but **the wait has yet to be shown on a quiet host.** The meter allows 8,000 to 9,500 such calls a second, so about an eighth of the calls were queued for a moment. A mean of 9,000 would need other prices.
+The cores were full in each burst, and the calls themselves were an eighth of that. The third run had fallen behind while its tables were being filled, for a cause that was not found, and took over a minute to catch up. So **the target is not shown: it needs a quiet host.** The meter allows 8,000 to 9,500 such calls a second, so about an eighth of the calls were queued for a moment. A mean of 9,000 would need other prices.
 
 ## What gained nothing
 
