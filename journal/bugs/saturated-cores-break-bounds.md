@@ -3,7 +3,7 @@
 - Ids: K35
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail
+- Test: [`ChangingCommitteeTest.norDoesOneOnMachinesTwiceAsStarved`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail
 
 **Seen.** On saturated cores, faults within the limit gave silences of 5.3 s and p99s of 5.4 s, which breaks both promised bounds. Six kinds of round that broke one were never rerun with free cores.
 
@@ -24,4 +24,6 @@
 So the six rounds keep every bound on cores of their own, though on four validators at 50 a second, and not eight at 300. The witness still called that run not clean, as no deployment fell due in a pause of 9 ms.
 Starving alone broke all three bounds. The returning validator had 12% of a core, and was making progress.
 
-**Not fixed.** The test starves the simulator's validators at a handover. With jobs of 60 ms the bound holds, and with 100 ms it breaks.
+**Not fixed.** The test starves the simulator's validators at a handover. At first the bound held with jobs of 60 ms, and broke with 100 ms.
+After 0.9.0's work on speed it holds with 100 ms on each of twelve seeds, with silences of 0.9 to 1.6 s, and `norDoesOneOnStarvedMachines` demands that. Which change did it was not traced.
+On the test's seed, jobs of 130 ms give a silence of 1.9 s, 160 ms give 3.4 s, and 200 ms give 3.6 s, so the test now takes 200 ms. The starved run on real cores was not repeated.

@@ -90,31 +90,41 @@ final class ChangingCommitteeTest {
   /** Saving, syncing and opening take a quarter of a second each, as on busy real machines. */
   @Test
   void aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds() {
-    assertNoSilenceOfTwoSeconds(250_000);
+    assertNoSilenceOfTwoSeconds(busy(250_000));
   }
 
   @Test
   void norDoesOneWhoseStepsTakeTwiceAsLong() {
-    assertNoSilenceOfTwoSeconds(500_000);
+    assertNoSilenceOfTwoSeconds(busy(500_000));
   }
 
   /** Every job takes a tenth of a second, votes and cuts too. */
   @Test
+  void norDoesOneOnStarvedMachines() {
+    assertNoSilenceOfTwoSeconds(starved(100_000));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/saturated-cores-break-bounds.md",
       withExceptions = AssertionError.class)
-  void norDoesOneOnStarvedMachines() {
-    EpochRig rig = new EpochRig(1, 4);
-    rig.machines.forEach(it -> it.loop().setJobMicros(_ -> 100_000));
-    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
-    rig.world.runFor(20 * SECOND);
-    Invariant.check(rig.at(0).epoch() == 1, "the committee has changed");
-    assertThat(rig.longestSilenceMicros).isLessThan(2 * SECOND);
+  void norDoesOneOnMachinesTwiceAsStarved() {
+    assertNoSilenceOfTwoSeconds(starved(200_000));
   }
 
-  private static void assertNoSilenceOfTwoSeconds(long stepMicros) {
+  private static EpochRig busy(long stepMicros) {
     EpochRig rig = new EpochRig(1, 4);
     rig.slowMoves(stepMicros);
+    return rig;
+  }
+
+  private static EpochRig starved(long jobMicros) {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.machines.forEach(it -> it.loop().setJobMicros(_ -> jobMicros));
+    return rig;
+  }
+
+  private static void assertNoSilenceOfTwoSeconds(EpochRig rig) {
     rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
     rig.world.runFor(20 * SECOND);
     Invariant.check(rig.at(0).epoch() == 1, "the committee has changed");
