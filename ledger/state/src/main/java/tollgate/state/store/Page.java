@@ -119,7 +119,8 @@ final class Page extends Node {
 
   /** Brings into the processor's cache what the next two begin with. It needs no lock. */
   int touchHeads() {
-    return body.length + directory[0] + directory[directory.length - 1];
+    int[] slots = directory;
+    return body.length + slots[0] + slots[slots.length - 1];
   }
 
   /** Brings in a key's entry. It needs no lock either. */
