@@ -81,8 +81,18 @@ final class Inquiries {
     ask(
         phaseForHeights(),
         lookups -> ids.stream().flatMap(id -> lookups.firstReceiptOf(id).stream()).toList(),
-        (found, doubts) -> given(found, doubts.any().filter(_ -> found.size() < ids.size())),
+        (found, doubts) ->
+            given(
+                found,
+                found.size() < ids.size()
+                    ? doubts.any()
+                    : doubts.ifFilling().filter(_ -> found.stream().anyMatch(Inquiries::isLater))),
         answer);
+  }
+
+  /** Whether its deployment had a receipt before it. */
+  static boolean isLater(Receipt receipt) {
+    return receipt.hasEarlier() || receipt.status() == Receipt.Status.FOLLOW_UP;
   }
 
   void checkpoint(long height, Consumer<Answer<Optional<CertifiedCheckpoint>>> answer) {

@@ -116,7 +116,7 @@ public final class IntentSearch {
   private void seek(Receipt first) {
     if (first.isOfMessage()) {
       findings.put(first.id(), Lack.NO_SIGNER);
-    } else if (first.hasEarlier() || first.status() == Receipt.Status.FOLLOW_UP) {
+    } else if (Inquiries.isLater(first)) {
       findings.put(first.id(), Lack.PRUNED);
     } else {
       findings.put(first.id(), Lack.LEFT_OUT);

@@ -19,7 +19,7 @@ import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Supply;
 
 /** A made-up certified history with no ledger behind it: a cut a second, every third certified. */
-final class Records {
+public final class Records {
   static final Committee COMMITTEE =
       FakeSignatures.committee(new Domain(Hash.ofText("validator tests"), 0), 4, List.of("here"));
   static final long START_MS = 1_000_000;
@@ -46,6 +46,14 @@ final class Records {
               .toList());
     }
     return records;
+  }
+
+  /** Certified heights, with a follow-up of a deployment that has no other receipt. */
+  public static List<CutRecord> followUpOf(Hash id) {
+    Records records = new Records();
+    records.add(List.of(receipt(id, Receipt.Status.FOLLOW_UP, 1, Effects.NONE)));
+    IntStream.range(0, 3).forEach(_ -> records.add(List.of()));
+    return records.all;
   }
 
   static Hash id(long height, int index) {
