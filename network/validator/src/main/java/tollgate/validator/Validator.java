@@ -324,6 +324,7 @@ public final class Validator implements Network.Receiver {
   }
 
   private void openDisk() {
+    lasting.cuts().open();
     if (epoch.evidence.open()) {
       halt();
       keeper.history.open();

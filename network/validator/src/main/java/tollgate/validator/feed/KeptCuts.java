@@ -103,6 +103,11 @@ public final class KeptCuts {
         && disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
   }
 
+  /** Nothing is written before this, so a start that is refused leaves the disk as it was. */
+  public void open() {
+    newDisk.open();
+  }
+
   public void onEpochBegun(List<Handover> earlier, boolean isFollower) {
     if (isFollower && !isInUse() && !earlier.isEmpty()) {
       owedHeight = earlier.getLast().last().height();

@@ -1,5 +1,6 @@
 package tollgate.validator.feed;
 
+import java.util.List;
 import java.util.OptionalLong;
 import tollgate.host.Host;
 import tollgate.validator.history.Notes;
@@ -21,10 +22,13 @@ public final class NewDisk {
 
   public NewDisk(Host host, boolean isEmpty) {
     mark = new Notes(host, "new-");
-    if (isEmpty) {
-      mark.add("disk");
+    isNew = isEmpty || mark.anyMatch(_ -> true);
+  }
+
+  void open() {
+    if (isNew) {
+      mark.replaceWith(List.of("disk"));
     }
-    isNew = mark.anyMatch(_ -> true);
   }
 
   void onFinal(long height) {
