@@ -11,7 +11,7 @@ import {
 import { type Control, verifyOwners } from "./account.js";
 import { Batcher, type Kind } from "./batch.js";
 import type { Bindings } from "./bindings.js";
-import { checkHash, Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { checkHash, Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
 import { Committee, rulesOf } from "./committee.js";
 import type { Data } from "./data.js";
 import { isLack } from "./denials.js";
@@ -195,7 +195,9 @@ export class Client {
    * @param text of a file from `tollgate build`, or what `tollgate name --json` prints
    */
   relyOn(text: string): void {
-    this.#reviews.add(Json.parse(text).get("reviewed"));
+    const json = Json.parse(text);
+    const reviewed = json.get("reviewed");
+    this.#reviews.add(reviewed, reviewed.find("against") && hashOf(json.get("program").base64()));
   }
 
   /**
@@ -204,7 +206,7 @@ export class Client {
    * fate is then unknown, and the problem's reason is `unchecked-code`.
    */
   submit(deployment: Deployment): Promise<Fate> {
-    this.#reviews.add(deployment.trust.reviewed);
+    this.#reviews.add(deployment.trust.reviewed, deployment.intent.program);
     return deployment.trust.allowFaults === true || this.#reviews.passes(deployment)
       ? this.#submit(deployment)
       : this.#reviews.fateOf(deployment).then((fate) => fate ?? this.#submit(deployment));

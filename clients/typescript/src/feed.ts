@@ -8,6 +8,7 @@ import {
   type Heights,
   HEIGHTS_MAX,
   type ProvedCut,
+  rulesOfFed,
   verifyCuts,
 } from "./proved-cuts.js";
 import type { Roster } from "./roster.js";
@@ -20,7 +21,10 @@ export type ReadCuts = (first: number, limit: number) => Promise<Cut[]>;
 
 export function cutReader(roster: Roster, timing: Timing, signal: AbortSignal): ReadCuts {
   return async (...heights) =>
-    (await readCuts(roster, timing, heights, signal)).map((it) => it.cut);
+    (await readCuts(roster, timing, heights, signal)).map(({ cut, rules }) => {
+      for (const receipt of cut.receipts) rulesOfFed.set(receipt, rules);
+      return cut;
+    });
 }
 
 export function readCuts(roster: Roster, timing: Timing, heights: Heights, signal: AbortSignal) {

@@ -11,6 +11,7 @@ import type { Owners } from "./owners.js";
 import { parseJson, type Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import { type Certified, checkpointOf } from "./proofs.js";
+import { rulesOfFed } from "./proved-cuts.js";
 import { Purse } from "./purse.js";
 import type { Receipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
@@ -139,11 +140,12 @@ function isOfMessage(receipt: Receipt): boolean {
 
 /**
  * Whether a standard call's names are known to be its method's. Arguments pass by place, and only
- * rules 8 and later compare the names, as they accept it. A receipt with no proof hides its rules.
+ * rules 8 and later compare the names, as they accept it. A receipt with no proof, its own or
+ * its cut's, hides its rules.
  */
 function bearsOutNames(receipt: Receipt | Certified<Receipt>): boolean {
   if (receipt.status !== "executed" && receipt.status !== "faulted") return false;
-  if (!("proof" in receipt)) return false;
+  if (!("proof" in receipt)) return (rulesOfFed.get(receipt) ?? 0) >= NAMING_RULES;
   const checkpoint = checkpointOf(receipt);
   return checkpoint.height === receipt.height && rulesOf(checkpoint) >= NAMING_RULES;
 }

@@ -1,5 +1,5 @@
 import { Decoder, demand } from "./codec.js";
-import type { Committee } from "./committee.js";
+import { type Committee, rulesOf } from "./committee.js";
 import { keysOf } from "./events.js";
 import type { Pages } from "./history.js";
 import type { Peer } from "./peer.js";
@@ -21,6 +21,9 @@ const QUICK_MS = 3_000;
 /** A request for fewer is slow from the crowd or the distance, more likely than from its size. */
 export const FEW_HEIGHTS = 16;
 
+/** The rules under which each receipt of a feed ran. It has no proof of its own to tell. */
+export const rulesOfFed = new WeakMap<Receipt, number>();
+
 /** All the receipts of one height, in their order. */
 export interface Cut {
   readonly height: number;
@@ -31,6 +34,7 @@ export interface Cut {
 /** A cut, and what a proof of each of its receipts is made of. */
 export interface ProvedCut {
   readonly cut: Cut;
+  readonly rules: number;
   readonly encoded: readonly Uint8Array[];
   readonly tree: ReceiptTree;
   /** Of the whole answer: the checkpoints from below its first cut, and the votes for the last. */
@@ -172,7 +176,7 @@ function* verify<T>(
       if (++steps % RECEIPTS_IN_A_STEP === 0) yield;
     }
     const cut = { height: own.height, timeMs: own.timeMs, receipts: decoded };
-    all.push(keep({ cut, encoded: receipts, tree, certificate }));
+    all.push(keep({ cut, rules: rulesOf(own), encoded: receipts, tree, certificate }));
     below = own;
   }
   return all;

@@ -15,6 +15,7 @@ const NAMES_MAX = 1 << 16;
 /** So long stands a refusal, or a verdict on code that can be replaced with no notice. */
 const BRIEF_MS = 1000;
 const POLL_MS = 250;
+const NO_ONE = "0".repeat(64);
 const UNCHECKED = "unchecked-code";
 
 /** A name as it stands. */
@@ -56,17 +57,21 @@ export class Reviews {
   readonly #code = new Map<Hash, Map<string, Json>>();
   /** By a name and its pin, lists of it and all that it reaches, as they stood when it passed. */
   readonly #running = new Map<string, Map<string, Json>>();
+  /** By a program's hash, the code that its imports must run. Its saved bytes do not tell. */
+  readonly #against = new Map<Hash, Json>();
   readonly #kept = new Map<string, Kept>();
 
   constructor(
-    private readonly client: Pick<Client, "receipt">,
+    private readonly client: Pick<Client, "receipt" | "balance">,
     private readonly lookUp: (name: Name, minHeight: number) => Promise<Standing>,
     private readonly patienceMs: number,
   ) {}
 
-  /** Takes what the command has written as `reviewed`. */
-  add(reviewed: Json | undefined): void {
+  /** Takes what the command has written as `reviewed`, with the program's hash if in a built file. */
+  add(reviewed: Json | undefined, program?: Hash): void {
     if (reviewed === undefined || this.#seen.has(reviewed)) return;
+    const against = reviewed.find("against");
+    if (against && program !== undefined) this.#against.set(program, against);
     for (const code of reviewed.get("code").list())
       file(this.#code, code.get("program").hash(), code);
     for (const all of reviewed.get("running").list())
@@ -79,32 +84,43 @@ export class Reviews {
   passes(deployment: Deployment): boolean {
     const { intent } = deployment;
     const nowMs = Date.now();
-    // Past its window, it is only being asked after.
-    return (
-      nowMs > intent.untilMs ||
-      intent.imports.every((wanted, i) => {
-        const kept = this.#kept.get(keyOf(wanted));
-        return kept?.hasPassed === true && nowMs <= kept.untilMs && suits(deployment, i, kept);
-      })
-    );
+    return intent.imports.every((wanted, i) => {
+      const kept = this.#kept.get(keyOf(wanted));
+      return kept?.hasPassed === true && nowMs <= kept.untilMs && this.#suits(deployment, i, kept);
+    });
   }
 
   /** Absent if it may be sent. */
   async fateOf(deployment: Deployment): Promise<Fate | undefined> {
+    if (await this.#isPast(deployment.intent.untilMs)) return undefined;
     const verdicts = await Promise.all(
       deployment.intent.imports.map(async (wanted, i) => {
         const kept = this.#keptOn(wanted);
         const verdict = await kept.verdict;
-        return verdict instanceof ApiError || suits(deployment, i, kept)
+        return verdict instanceof ApiError || this.#suits(deployment, i, kept)
           ? verdict
           : mismatch(wanted);
       }),
     );
     const problem = verdicts.find((it) => it instanceof ApiError);
     if (problem === undefined) return undefined;
-    // A copy may have been sent before, or by another.
+    // A copy may have been sent before, or by another. The pause keeps a loop of retries slow.
+    await sleep(POLL_MS);
     const receipt = await this.client.receipt(deployment.id).catch(() => undefined);
     return receipt && isFinal(receipt) ? { kind: "final", receipt } : { kind: "unknown", problem };
+  }
+
+  /** Past its window a deployment is only being asked after, but this machine's clock may be ahead. */
+  async #isPast(untilMs: number): Promise<boolean> {
+    if (Date.now() <= untilMs) return false;
+    const recent = await this.client.balance(NO_ONE).catch(() => undefined);
+    return recent !== undefined && recent.timeMs > untilMs;
+  }
+
+  /** A program whose safety depends on an import's code may go only to what it was built against. */
+  #suits({ intent, trust }: Deployment, index: number, { code }: Kept): boolean {
+    const against = trust.reviewed?.find("against") ?? this.#against.get(intent.program);
+    return against === undefined || code === undefined || against.list()[index]?.hash() === code;
   }
 
   #keptOn(wanted: Import): Kept {
@@ -128,9 +144,10 @@ export class Reviews {
     const askedMs = Date.now();
     let height = 0;
     let found = await this.#ifPublished(wanted, height);
-    // It may be on its way. Once it has run, a name that it lacks has gone, and takes no money.
+    // It may be on its way, or queued. Once it has run, a name that it lacks has gone.
     while (found === undefined && height === 0) {
-      height = (await this.client.receipt(wanted.pin).catch(() => undefined))?.height ?? 0;
+      const receipt = await this.client.receipt(wanted.pin).catch(() => undefined);
+      height = receipt && receipt.status !== "running" ? receipt.height : 0;
       if (height === 0 && Date.now() > askedMs + this.patienceMs / 2)
         return refusal(wanted, "the deployment that it pins is not published");
       if (height === 0) await sleep(POLL_MS);
@@ -192,12 +209,6 @@ export class Reviews {
     });
     return found?.terms.deployment === wanted.pin.toLowerCase() ? found : undefined;
   }
-}
-
-/** A program whose safety depends on an import's code may go only to what it was built against. */
-function suits({ trust }: Deployment, index: number, { code }: Kept): boolean {
-  const against = trust.reviewed?.find("against")?.list();
-  return against === undefined || code === undefined || against[index]?.hash() === code;
 }
 
 function mismatch({ label }: Name): ApiError {

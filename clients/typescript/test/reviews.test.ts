@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, type Deployment, type Fate, Program, Purse, SigningKey } from "../src/index.js";
+import { Client, Deployment, type Fate, Program, Purse, SigningKey } from "../src/index.js";
+import { ApiError } from "../src/problem.js";
+import { Reviews } from "../src/reviews.js";
 import { Devnet } from "./devnet.js";
 import { until } from "./waiting.js";
 
@@ -50,6 +52,42 @@ test("a flawed contract is not paid, whatever the command has written of it", as
   assert.equal(await pay(client, "flawed", true), "final");
 });
 
+test("a pin that is only queued is not taken for one that has gone", async () => {
+  const call = await purchase(net.client, "flawed");
+  const unknown = () => Promise.reject(new ApiError("unknown", "there is none"));
+  for (const [status, expected] of [
+    ["running", "unknown"],
+    ["executed", undefined],
+  ] as const) {
+    const receipt = (id: string) =>
+      id === call.id ? unknown() : Promise.resolve({ status, height: 5 });
+    const reviews = new Reviews({ receipt } as unknown as Client, unknown, 200);
+    assert.equal((await reviews.fateOf(call))?.kind, expected);
+  }
+});
+
+test("a clock that is ahead does not waive the review, and the network's does", async (t) => {
+  const client = new Client(net.network);
+  const buy = await client.method(nameOf("flawed"), "buy");
+  const callFor = (validForMs: number) =>
+    buy.call(net.network, { signers, arguments: { pay: 100n }, validForMs });
+  const [brief, call] = [callFor(1), callFor(20_000)];
+  await until("it expires", async () => (await client.submit(brief)).kind !== "unknown");
+
+  const trueNow = Date.now.bind(Date);
+  t.mock.method(Date, "now", () => trueNow() + 21_000);
+  assert.equal(gistOf(await client.submit(call)), "unchecked-code");
+});
+
+test("a call that is read from the feed has its arguments' names", async () => {
+  const receipt = await net.submit(await purchase(net.client, "flawed", true));
+  for await (const { receipts } of net.client.feed(receipt.height - 1)) {
+    const found = await net.client.particulars(receipts);
+    assert.equal(found.get(receipt.id)?.arguments[0]?.name, "pay");
+    break;
+  }
+});
+
 test("a review holds until an upgrade, and the next passes only sound code", async () => {
   await net.build("stall", net.write("stall.rho", shop("stall", 'abort "no"')));
   await net.deploy(Program.parse(net.read("stall.json")), { signers: [owner] });
@@ -89,7 +127,11 @@ test("a program that is safe only with some imports goes to no others, however s
   ] as const) {
     const { id } = await net.deploy(callee, { signers: [key] });
     const imports = { pay: { publisher: Purse.of(key).address, label: "pay", pin: id } };
-    const fate = await net.client.submit(front.call(net.network, { signers: [key], imports }));
+    const call = front.call(net.network, { signers: [key], imports });
+    const restarted = new Client(net.network);
+    for (const file of ["vault", "mute", "front"]) restarted.relyOn(net.read(`${file}.json`));
+    assert.equal(gistOf(await restarted.submit(Deployment.parse(call.toText()))), expected);
+    const fate = await net.client.submit(call);
     assert.equal(gistOf(fate), expected);
     if ("problem" in fate) assert.match(fate.problem.message, /built against/);
   }

@@ -160,9 +160,10 @@ public final class Client implements AutoCloseable {
                     .orElseGet(() -> submitAllowingFaults(deployment, first)));
   }
 
-  /** A copy may have been sent before, or by another. */
+  /** A copy may have been sent before, or by another. The pause keeps a loop of retries slow. */
   private CompletableFuture<Result> withheld(Deployment deployment, Problem why) {
-    return receipt(deployment.id(), 0)
+    return Reviews.pause()
+        .thenCompose(_ -> receipt(deployment.id(), 0))
         .handle(
             (proof, _) ->
                 proof != null && proof.receipt().status().isFinal()

@@ -1,6 +1,8 @@
 package tollgate.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,28 +32,38 @@ public final class Lookups {
   private final long namesFrom;
   private final Function<Problem, RuntimeException> failure;
   private final Recent<String, CompletableFuture<Review>> ofCode;
+  private final Map<Name, Published> assumed;
 
   /**
    * @param namesFrom no name is looked up in an older state
    * @param failure what to throw if a question gets no answer
    */
   public Lookups(Client client, long namesFrom, Function<Problem, RuntimeException> failure) {
-    this(client, namesFrom, failure, new Recent<>(PROGRAMS_MAX));
+    this(client, namesFrom, failure, new Recent<>(PROGRAMS_MAX), Map.of());
   }
 
   private Lookups(
       Client client,
       long namesFrom,
       Function<Problem, RuntimeException> failure,
-      Recent<String, CompletableFuture<Review>> ofCode) {
+      Recent<String, CompletableFuture<Review>> ofCode,
+      Map<Name, Published> assumed) {
     this.client = client;
     this.namesFrom = namesFrom;
     this.failure = failure;
     this.ofCode = ofCode;
+    this.assumed = assumed;
   }
 
   Lookups from(long height) {
-    return new Lookups(client, Math.max(height, namesFrom), failure, ofCode);
+    return new Lookups(client, Math.max(height, namesFrom), failure, ofCode, assumed);
+  }
+
+  /** The same network, were that name to stand so. */
+  public Lookups assuming(Name name, Published standing) {
+    Map<Name, Published> all = new HashMap<>(assumed);
+    all.put(name, standing);
+    return new Lookups(client, namesFrom, failure, ofCode, all);
   }
 
   Client client() {
@@ -59,7 +71,7 @@ public final class Lookups {
   }
 
   Optional<Published> ifPublished(Name name) {
-    return await(lookUp(name, 0));
+    return Optional.ofNullable(assumed.get(name)).or(() -> await(lookUp(name, 0)));
   }
 
   public CompletableFuture<Optional<Published>> lookUp(Name name, long minHeight) {

@@ -44,6 +44,19 @@ public record Published(
     return upgradeCode.length() == 0 ? program() : checked(upgradeCode);
   }
 
+  /** As it will stand once that posted code has replaced its own. */
+  public Published after(RunningContract posted) {
+    return new Published(
+        deployment,
+        type,
+        code,
+        signers,
+        intent,
+        Optional.of(posted.id()),
+        Bytes.wrap(posted.program().bytes()),
+        upgradable.map(it -> new Upgradable(it.admin(), it.noticeMs(), Optional.empty())));
+  }
+
   /** Until when no other code can answer it, if it was looked up at that time. */
   long standsUntilMs(long askedMs) {
     return upgradable

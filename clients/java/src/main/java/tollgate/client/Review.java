@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Service;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.prover.ImportSpec;
@@ -122,6 +124,7 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
     for (int i = 0; i < pins.size(); i++) {
       int index = i;
       RunningContract.find(pins.get(i), 0, network)
+          .filter(it -> !predates(it.program(), program, index))
           .ifPresent(it -> imported.put(index, it.program()));
     }
     if (program.program().direct() != null) {
@@ -146,6 +149,19 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
             .flatMap(terms -> flawOf(terms, pins, network))
             .map(flaw -> new Review(review.source(), Optional.of(flaw), true))
             .orElse(review);
+  }
+
+  /**
+   * Whether an import's first code lacks a method that an upgrade added. If that import has ended,
+   * its importer is checked against the signatures that its own code assumes.
+   */
+  private static boolean predates(VerifiedProgram first, VerifiedProgram importer, int index) {
+    Service offered = first.program().service();
+    Direct code = importer.program().direct();
+    return offered != null
+        && code != null
+        && code.imports().get(index).stream()
+            .anyMatch(it -> offered.indexOf(it.name()) == Service.NO_METHOD);
   }
 
   private static Review ofCode(

@@ -1,18 +1,21 @@
 package tollgate.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
 import tollgate.prover.Unproved;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -26,7 +29,11 @@ final class Reviews {
   /** So long stands a refusal, or a verdict on code that can be replaced with no notice. */
   private static final long BRIEF_MS = 1000;
 
-  private record Verdict(Optional<Unproved> objection, long untilMs) {}
+  /** Between two looks at a deployment that is queued, or that was withheld. */
+  private static final long PAUSE_MS = 250;
+
+  /** It is final if neither another try nor an upgrade can change it. */
+  private record Verdict(Optional<Unproved> objection, long untilMs, boolean isFinal) {}
 
   private final Client client;
   private final Lookups network;
@@ -39,21 +46,35 @@ final class Reviews {
 
   /** Why it must not be sent, if so. The future never fails. */
   CompletableFuture<Optional<Problem>> objectionTo(Deployment deployment) {
+    List<Import> imports = deployment.intent().imports();
+    long untilMs = deployment.window().untilMs();
+    if (imports.isEmpty() || System.currentTimeMillis() <= untilMs) {
+      return objectionTo(imports);
+    }
+    // Past its window it is only being asked after, but this machine's clock may be ahead.
+    return client
+        .balance(Hash.ZERO, 0)
+        .handle((it, _) -> it != null && it.certified().checkpoint().timeMs() > untilMs)
+        .thenCompose(isPast -> objectionTo(isPast ? List.of() : imports));
+  }
+
+  private CompletableFuture<Optional<Problem>> objectionTo(List<Import> imports) {
     CompletableFuture<Optional<Unproved>> first = completedFuture(Optional.empty());
-    // Past its window, it is only being asked after.
-    if (System.currentTimeMillis() <= deployment.window().untilMs()) {
-      for (Import wanted : deployment.intent().imports()) {
-        first = first.thenCombine(objectionTo(wanted, Map.of()), (a, b) -> a.or(() -> b));
-      }
+    for (Import wanted : imports) {
+      first =
+          first.thenCombine(
+              verdictOn(wanted, () -> review(wanted, Map.of())), (a, b) -> a.or(b::objection));
     }
     return first
         .thenApply(found -> found.map(Reviews::problemOf))
         .exceptionally(thrown -> Optional.of(ApiException.problemOf(thrown)));
   }
 
-  /** Asks only about names that are not already known. */
-  CompletableFuture<Optional<Unproved>> objectionTo(Import wanted, Map<Name, Published> known) {
-    return verdictOn(wanted, () -> review(wanted, known)).thenApply(Verdict::objection);
+  /** One that will always hold. It asks only about names that are not already known. */
+  CompletableFuture<Optional<Unproved>> finalObjectionTo(
+      Import wanted, Map<Name, Published> known) {
+    return verdictOn(wanted, () -> review(wanted, known))
+        .thenApply(verdict -> verdict.objection().filter(_ -> verdict.isFinal()));
   }
 
   private synchronized CompletableFuture<Verdict> verdictOn(
@@ -73,25 +94,39 @@ final class Reviews {
     long askedMs = System.currentTimeMillis();
     Callees callees = Callees.of(List.of(wanted), known, network);
     boolean hasRun = false;
-    if (!callees.missing().isEmpty()) {
-      // It may be on its way. Once it has run, a name that it lacks has gone, and takes no money.
-      long waitMs = Math.min(client.options().patienceMs() / 2, Client.WAIT_MS_MAX);
+    long deadlineMs = askedMs + Math.min(client.options().patienceMs() / 2, Client.WAIT_MS_MAX);
+    // It may be on its way, or queued. Once it has run, a name that it lacks has gone.
+    while (!callees.missing().isEmpty() && !hasRun && System.currentTimeMillis() < deadlineMs) {
+      long waitMs = Math.max(1, deadlineMs - System.currentTimeMillis());
       var proof = network.ifKept(client.receipt(wanted.pin(), waitMs));
-      hasRun = proof.isPresent();
-      if (hasRun) {
-        callees = Callees.of(List.of(wanted), known, network.from(proof.get().receipt().height()));
+      if (proof.isEmpty()) {
+        break;
       }
+      Receipt receipt = proof.get().receipt();
+      hasRun = receipt.status() != Receipt.Status.RUNNING;
+      if (!hasRun) {
+        pause().join();
+      }
+      callees = Callees.of(List.of(wanted), known, network.from(receipt.height()));
     }
     Optional<Unproved> objection =
         callees.objections(hasRun, label -> Notation.of(new Data.Text(label))).stream().findFirst();
-    long untilMs =
-        objection.isPresent() || !callees.missing().isEmpty()
-            ? 0
-            : callees.reached().values().stream()
-                .mapToLong(it -> it.standsUntilMs(askedMs))
-                .min()
-                .orElse(0);
-    return new Verdict(objection, Math.max(untilMs, System.currentTimeMillis() + BRIEF_MS));
+    long standsUntilMs =
+        callees.reached().values().stream()
+            .mapToLong(it -> it.standsUntilMs(askedMs))
+            .min()
+            .orElse(0);
+    long untilMs = objection.isPresent() || !callees.missing().isEmpty() ? 0 : standsUntilMs;
+    return new Verdict(
+        objection,
+        Math.max(untilMs, System.currentTimeMillis() + BRIEF_MS),
+        standsUntilMs == Long.MAX_VALUE
+            && objection.stream().noneMatch(it -> it.code().equals(Unproved.UNCHECKED)));
+  }
+
+  static CompletableFuture<Void> pause() {
+    return CompletableFuture.runAsync(
+        () -> {}, CompletableFuture.delayedExecutor(PAUSE_MS, MILLISECONDS, Callbacks::run));
   }
 
   private static Problem problemOf(Unproved why) {

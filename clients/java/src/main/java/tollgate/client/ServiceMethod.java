@@ -57,8 +57,9 @@ public final class ServiceMethod {
   }
 
   /**
-   * As {@link Client#published} finds it. Keep it for as long as that service lives. If it fails
-   * its {@link Review}, its drafts are not built unless they allow faults.
+   * As {@link Client#published} finds it. Keep it for as long as that service lives. If its {@link
+   * Review} finds a flaw that no upgrade can mend, its drafts are not built unless they allow
+   * faults. Any other is left to {@link Client#submit}.
    */
   public static CompletableFuture<ServiceMethod> find(Client client, Name service, String method) {
     return client
@@ -68,7 +69,7 @@ public final class ServiceMethod {
               Signature signature = signatureIn(it, method);
               ServiceMethod found = new ServiceMethod(service, it.terms().orElseThrow(), signature);
               return Callbacks.apart(
-                      client.reviews().objectionTo(found.service, Map.of(service, it)))
+                      client.reviews().finalObjectionTo(found.service, Map.of(service, it)))
                   .thenApply(
                       objection -> {
                         found.objection = objection;

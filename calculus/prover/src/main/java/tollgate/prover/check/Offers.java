@@ -85,7 +85,8 @@ final class Offers {
 
   /**
    * A {@code try} takes back only what is in it. Where two each hold an order and a payment,
-   * nothing tells which payment is for which order, unless it travels in its order.
+   * nothing tells which payment is for which order, unless it travels in its order. That may well
+   * be sound, so only a new source is refused for it: built code may hold its users' money.
    */
   private boolean outlives(
       Proc payment, Proc use, List<Proc> uses, List<Proc> payments, Triggers triggers) {
@@ -96,7 +97,10 @@ final class Offers {
             && flow.isTried(payment)
             && uses.stream()
                 .anyMatch(it -> flow.isTried(it) && contains(guardOf(it).attempt(), payment))
-            && (!areOfOneCall || uses.contains(payment) || areAlternatives(payment, use));
+            && (subject.stage != Subject.Stage.SOURCE
+                || !areOfOneCall
+                || uses.contains(payment)
+                || areAlternatives(payment, use));
     return !contains(guard, payment)
         && !areBothPaired
         && (!flow.draft().draws().isEmpty() || areOfOneCall);

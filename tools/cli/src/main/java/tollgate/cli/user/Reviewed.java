@@ -5,11 +5,14 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.Failure;
@@ -80,37 +83,45 @@ final class Reviewed {
     return this;
   }
 
-  /** Adds a name as it runs now, and as it will once its posted code has replaced that. */
+  /** Adds a name as it runs now, and as it will after each upgrade that is posted within reach. */
   Reviewed withRunning(Name name, Published found, Lookups network) {
-    Map<Name, Published> known = Map.of(name, found);
-    Callees now = Callees.of(List.of(new Import(name, found.deployment())), known, network);
-    if (now.findings().isEmpty()) {
-      running.add(standing(name, found, found.upgrade(), now));
-    }
-    RunningContract posted = RunningContract.postedFor(found, network).orElse(null);
-    if (posted != null && Review.of(posted, network).objections().isEmpty()) {
-      Callees then = Callees.of(posted.imports(), known, network);
-      if (then.findings().isEmpty()) {
-        running.add(standing(name, found, Optional.of(posted.id()), then));
+    List<Import> first = List.of(new Import(name, found.deployment()));
+    Lookups then = network.assuming(name, found);
+    Set<Name> upgraded = new HashSet<>();
+    while (true) {
+      Callees callees = Callees.of(first, Map.of(), then);
+      if (callees.findings().isEmpty()) {
+        running.add(
+            callees.reached().entrySet().stream()
+                .map(it -> standing(it.getKey(), it.getValue()))
+                .toList());
       }
+      var next =
+          callees.reached().entrySet().stream()
+              .filter(it -> dueMs(it.getValue()).isPresent() && !upgraded.contains(it.getKey()))
+              .min(Comparator.comparing(it -> dueMs(it.getValue()).orElseThrow()))
+              .orElse(null);
+      if (next == null) {
+        return this;
+      }
+      upgraded.add(next.getKey());
+      Published now = next.getValue();
+      then =
+          then.assuming(
+              next.getKey(), RunningContract.postedFor(now, network).map(now::after).orElse(now));
     }
-    return this;
   }
 
-  private static List<Object> standing(
-      Name name, Published found, Optional<Hash> upgrade, Callees callees) {
-    Map<Name, Object> all = new LinkedHashMap<>();
-    all.put(name, standing(name, found, upgrade));
-    callees.reached().forEach((at, it) -> all.putIfAbsent(at, standing(at, it, it.upgrade())));
-    return List.copyOf(all.values());
+  private static Optional<Long> dueMs(Published name) {
+    return name.upgradable().flatMap(Published.Upgradable::posted).map(Published.Posted::dueMs);
   }
 
-  private static Object standing(Name name, Published found, Optional<Hash> upgrade) {
+  private static Object standing(Name name, Published found) {
     return Json.object(
         "publisher", name.publisher().toString(),
         "label", name.label(),
         "pin", found.deployment().toString(),
-        "upgrade", upgrade.map(Hash::toString).orElse(null),
+        "upgrade", found.upgrade().map(Hash::toString).orElse(null),
         "needsNoNotice", found.upgradable().isEmpty() && found.type().isUpgradable());
   }
 

@@ -357,7 +357,95 @@ class AuditTest {
           .isInstanceOfSatisfying(
               Fate.Unknown.class,
               it -> assertThat(it.lastProblem().reason()).isEqualTo("stack-misuse"));
+
+      // What an upgrade may mend is not held against a method for as long as that is kept.
+      Deployment later =
+          ServiceMethod.find(client, name, "keep")
+              .join()
+              .draft(client.network().domain())
+              .signedBy(DevelopmentPurses.key(1))
+              .argument("money", 5)
+              .build();
+      assertThat(client.submit(later).join().fate()).isInstanceOf(Fate.Unknown.class);
     }
+  }
+
+  @Test
+  void aServiceCanStillBeCalledOnceAnUpgradedImportHasEnded() throws IOException {
+    String rates =
+        """
+        purse owner
+        service "rates" ends by 4_000_000_000_000 to owner upgradable<8> by owner after 0 {
+          method close() { require caller() == owner else "no"; endAt(now()) }
+          view rate(): Nat { return 3 }
+          %s
+        }""";
+    Files.writeString(folder.resolve("rates.rho"), rates.formatted(""));
+    Files.writeString(
+        folder.resolve("rates2.rho"), rates.formatted("view bonus(): Nat { return 1 }"));
+    Files.writeString(
+        folder.resolve("savings.rho"),
+        """
+        purse owner
+        import service rates from "rates2.rho"
+        service "savings" ends by 4_000_000_000_000 to owner {
+          table saved: Address -> Stack
+          method save(pay: Stack) { require rates.bonus() > 0 else "no"; saved.put(caller(), pay) }
+          method withdraw() { deposit(saved.take(caller()) else abort "none", caller()) }
+        }""");
+    for (String step :
+        List.of(
+            "deploy rates.rho",
+            "upgrade dev:0 rates rates2.rho",
+            "deploy savings.rho",
+            "call dev:0 savings save --arg pay=50",
+            "call dev:0 rates close")) {
+      passes(step);
+      desk.awaitLaggards();
+    }
+    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    while (desk.run("name dev:0 rates").err().isEmpty()) {
+      assertThat(System.nanoTime() - deadline).as("it ends").isNegative();
+    }
+
+    passes("call dev:0 savings withdraw");
+  }
+
+  @Test
+  void theReviewOfAnImporterCoversTheCodeThatIsPostedForItsImport() throws IOException {
+    String gauge =
+        """
+        purse owner
+        service "gauge" ends never to owner upgradable by owner after 3_600_000 {
+          view level(): Nat { return %d }
+        }""";
+    Files.writeString(folder.resolve("gauge.rho"), gauge.formatted(1));
+    Files.writeString(folder.resolve("gauge2.rho"), gauge.formatted(2));
+    Files.writeString(
+        folder.resolve("dial.rho"),
+        """
+        import service gauge from "gauge.rho"
+        service "dial" ends never { method read(): Nat { return gauge.level() } }""");
+    for (String step :
+        List.of("deploy gauge.rho", "deploy dial.rho", "upgrade dev:0 gauge gauge2.rho")) {
+      passes(step);
+      desk.awaitLaggards();
+    }
+    Hash posted;
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "gauge");
+      posted =
+          client
+              .published(name)
+              .join()
+              .upgradable()
+              .orElseThrow()
+              .posted()
+              .orElseThrow()
+              .deployment();
+    }
+
+    assertThat(passes("name dev:0 dial --json")).containsPattern("\"upgrade\": ?\"" + posted);
   }
 
   @Test
