@@ -17,7 +17,7 @@ What could not be compared is `unchecked`. `DeceptionTest` changes each byte of 
 **Problem.** [Both libraries paid what the command refused](bugs/libraries-pay-a-flawed-contract.md). A review takes look-ups and a proof, and a payment is signed offline in microseconds.
 
 **Where.** In `submit`, since only there is a network always at hand, whoever built the deployment and whenever. A check at the look-up alone would miss a later upgrade, a saved pin and a deployment from bytes.
-Java also refuses to sign where it knows already: after `ServiceMethod.find`, and for an import that was given to `against`.
+Java also refuses to sign where it knows already: after `ServiceMethod.find`, if no upgrade can mend the flaw, and for an import that was given to `against`.
 
 **How often.** A verdict on a pin stands until the code behind it can change: for good if nothing that it reaches can be upgraded, else until the shortest notice could have run out, and for a second if there is none. A program's source is proved once, however many contracts run it.
 So a call to a known contract costs one look in a map. `tollgate load` calls only what it deploys, a new service for each lot, and waives the review.

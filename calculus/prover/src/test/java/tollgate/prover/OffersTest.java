@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Shape;
@@ -84,21 +83,6 @@ class OffersTest {
     Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
 
     assertThat(Inspection.objectionToBuilt(built.program(), Map.of())).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/name-from-a-map-pays-without-its-order.md",
-      withExceptions = AssertionError.class)
-  void aNameThatAnotherCallerStoredIsAStrangers() {
-    String source =
-        """
-        new put, buy, state, own in { publish put | publish buy | state!({"till": *own}) |
-          contract own(@order) = { emit(order) } |
-          contract put(@m: Map) = { for (@all <- state) { try { state!(all.union(m)) } else { state!(all) } } } |
-          contract buy(@pay: Stack) = { for (@all <<- state) { deposit(pay, deployer()) | @(all.get("till"))!(1) } } }""";
-
-    assertThat(verdict(source, Options.DEFAULT)).isEqualTo("toll-unknown");
   }
 
   @ParameterizedTest

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
@@ -412,28 +413,61 @@ class AuditTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/earlier-upgrade-hides-a-flawed-callee.md",
+      withExceptions = AssertionError.class)
+  void whatAnEarlierPlainUpgradeLeftRunningIsReviewed() throws IOException {
+    Files.writeString(
+        folder.resolve("pool.rho"),
+        """
+        new add, pot in { publish add | pot!(0, ()) |
+          contract add(@shares: Nat, @pay: Stack) = {
+            for (@price, @all <- pot) { pot!(count(all) / shares, join(all, pay)) } } }""");
+    Files.writeString(
+        folder.resolve("first.rho"),
+        """
+        new put, inbox in { publish put | upgradable<120> contract put(@money: Stack) keeps inbox = {
+          inbox!(money) | for (@it: Stack <- inbox) { deposit(it, deployer()) } } }""");
+    String next =
+        "import put from \"first.rho\" %s upgrade contract put(@money) keeps inbox = { %s }";
+    Files.writeString(
+        folder.resolve("second.rho"),
+        next.formatted(
+            "import add from \"pool.rho\"",
+            "for (@more: Stack <- inbox) { add!(1, more) } | deposit(money, deployer())"));
+    Files.writeString(folder.resolve("third.rho"), next.formatted("", "inbox!(money)"));
+    Files.writeString(folder.resolve("put.rho"), "import put put!(draw(payer, 5))");
+    for (String step : List.of("pool", "first", "second", "put", "third")) {
+      passes("deploy " + step + ".rho --key dev:9 --allow-faults");
+      desk.awaitLaggards();
+    }
+
+    assertThat(desk.run("deploy put.rho --key dev:9").err()).contains("Nothing was sent");
+  }
+
+  @Test
   void theReviewOfAnImporterCoversTheCodeThatIsPostedForItsImport() throws IOException {
-    String gauge =
+    String tide =
         """
         purse owner
-        service "gauge" ends never to owner upgradable by owner after 3_600_000 {
+        service "tide" ends never to owner upgradable by owner after 3_600_000 {
           view level(): Nat { return %d }
         }""";
-    Files.writeString(folder.resolve("gauge.rho"), gauge.formatted(1));
-    Files.writeString(folder.resolve("gauge2.rho"), gauge.formatted(2));
+    Files.writeString(folder.resolve("tide.rho"), tide.formatted(1));
+    Files.writeString(folder.resolve("tide2.rho"), tide.formatted(2));
     Files.writeString(
-        folder.resolve("dial.rho"),
+        folder.resolve("almanac.rho"),
         """
-        import service gauge from "gauge.rho"
-        service "dial" ends never { method read(): Nat { return gauge.level() } }""");
+        import service tide from "tide.rho"
+        service "almanac" ends never { method read(): Nat { return tide.level() } }""");
     for (String step :
-        List.of("deploy gauge.rho", "deploy dial.rho", "upgrade dev:0 gauge gauge2.rho")) {
+        List.of("deploy tide.rho", "deploy almanac.rho", "upgrade dev:0 tide tide2.rho")) {
       passes(step);
       desk.awaitLaggards();
     }
     Hash posted;
     try (Client client = Client.open(NetworkFile.read(desk.net()))) {
-      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "gauge");
+      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "tide");
       posted =
           client
               .published(name)
@@ -445,7 +479,7 @@ class AuditTest {
               .deployment();
     }
 
-    assertThat(passes("name dev:0 dial --json")).containsPattern("\"upgrade\": ?\"" + posted);
+    assertThat(passes("name dev:0 almanac --json")).containsPattern("\"upgrade\": ?\"" + posted);
   }
 
   @Test
