@@ -33,6 +33,7 @@
 - [Pools, prices and callers: right, or refused](pools-prices-callers.md)
 - [Typed values, in receipts that 0.3.0 can still read](typed-values.md)
 - [Is execution the limit?](execution-speed.md)
+- [What running a contract costs, and what came off](running-contracts.md)
 - [What one deployment must cost, and what it does](roofline.md)
 - [More cores: what runs at once, and what does not](more-cores.md)
 
@@ -74,6 +75,8 @@
 - [Blocks that travel with their cut](blocks-with-the-cut.md)
 - [Crews: no single member on a block's way](crews.md)
 - [A block waits as its bytes](packed-blocks.md)
+- [A checked block is rows over its bytes](rows-over-bytes.md)
+- [The loop: frames, pairings and cold code](the-loop.md)
 - [Sharing the pool by cost](sharing-by-cost.md)
 - [Liars, clocks and forks](liars-clocks-forks.md)
 - [Changing the committee, and the way back from disaster](changing-the-committee.md)
@@ -94,6 +97,8 @@
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
+- [The door without the ledger's thread, and its books in rows](door-without-the-ledger.md)
+- [The tree, receipts and history, again](shortcuts-and-stretches.md)
 - [Where the time goes in 0.8.0, and what its limits did](where-the-time-goes-in-0.8.0.md)
 - [Where the time goes in 0.9.0](where-the-time-goes-in-0.9.0.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
@@ -108,6 +113,8 @@
 - [Snapshots and history](snapshots-and-history.md)
 - [Leaps: catching up by certified changes](leaps.md)
 - [No one skips the last copy](the-last-copy.md)
+- [One rule for the cuts that a node lacks](lacked-cuts.md)
+- [One answer to "who has this height?"](who-has-it.md)
 - [Coming back: fewer bytes, and sooner compiled](coming-back.md)
 - [Snapshots that are true, and come slowly](slow-snapshots.md)
 - [Coming back under load](returning.md)
