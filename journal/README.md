@@ -97,6 +97,7 @@
 - [Ordinary packets, on real machines](ordinary-packets-on-real-machines.md)
 - [20,000 a second, on real machines](twenty-thousand-on-real-machines.md)
 - [What a deployment costs, beside 0.7.0](cost-of-0.8.0.md)
+- [What a deployment costs, beside 0.8.0](cost-of-0.9.0.md)
 - [The door without the ledger's thread, and its books in rows](door-without-the-ledger.md)
 - [The tree, receipts and history, again](shortcuts-and-stretches.md)
 - [Where the time goes in 0.8.0, and what its limits did](where-the-time-goes-in-0.8.0.md)

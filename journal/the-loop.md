@@ -83,3 +83,7 @@ Mending both took four of eight seeds under the bound, from two. Four stayed at 
 **The wait.** No avoidable milliseconds were found in ordering. In the forecast, 162 ms from a block to its cut are about 100 of wire, 32 of waiting for a cut at a pace of 64 ms, and the gathering that gives other regions' bundles their lead. The pace returns to 50 ms only as running cuts gets cheaper.
 
 **On four, the number of cuts.** A cut still costs two pairings, three signatures and two syncs. A cheaper ledger makes the pace quicker, and so brings more of them.
+
+## Left
+
+A model tester read the riders, and found them safe. By its reading, a cut can now run and have its short sum before its finalization is made, and `Validator.onFinalization` does not look for waiting clients. So in a busy committee under 12, a short receipt may wait for the next cut or sum. That was not shown on a network, and is not mended.

@@ -9,4 +9,6 @@
 
 **Cause.** [A deployment costs about four times its floor](../cost-of-0.8.0.md).
 
-**To try.** Keep checked blocks in flat arrays that the ledger reads, and run disjoint calls side by side.
+**Tried.** For 0.9.0 checked blocks became rows, and the door, the store, the loop and both engines were reworked. A deployment costs [about 0.9 of what it did](../cost-of-0.9.0.md), and the waits on 300 validators are [633 and 842 ms](../where-the-time-goes-in-0.9.0.md). Those entries say what stands in the way.
+
+**To try.** Run disjoint calls side by side, which helps only from four cores.
