@@ -1,15 +1,16 @@
 # Calls that are refused for free can hold any service, at one call a cut
 
 - Ids: `free-calls-hold-any-service`
-- Status: fixed
+- Status: open
 - Found by: a model tester, on rules 9 before their release
-- Test: [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java)
+- Test: [`QueueDrainsTest.norDoCallsOfAWrongTypeThatImportALittleLess`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) is expected to fail. These cover the part that is fixed: [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java)
+- Meanwhile: wait for the final receipt. A queued call keeps its time
 
 **Seen.** A stranger published 14 services of 60 KB, and sent 600 overdrawn calls that imported them all and a victim's tender. They ended in 600 cuts, and cost nothing. A bid waited 60 s, and the tender's timer 57 s. The bid keeps its time, so the harm is the wait. By reading, plain calls can hold all plain contracts in the same way.
 
 **Cause.** A cut takes up queued calls until their programs and imports outweigh it, and all that is later in their lines waits. Nothing is paid for loading the imports of a call that is then refused.
 
-**Fix.**
+**Fixed in part.**
 
 - An overdrawn call is refused in the cut that brings it, and is never queued. One that its purses cover only without their other queued calls gets no place.
 - That is not enough: a call with a wrong type is free too, and one that runs pays a few tokens. So a call that imports over 128 KiB which the call before it does not is *vast*, and gets a place only while its lines hold under eight cuts of work. Otherwise it waits outside them.
@@ -18,4 +19,8 @@
 
 **Rejected.** A fee for the imports of a queued call would pass ceilings that were signed with no queue in mind, so a stranger's flood would get honest calls refused. A limit for each payer costs a stranger one token a payer. Counting the last cuts' programs as loaded only makes it publish more.
 
-**Cost.** A vast call can lose its time to a stranger's flood. Its author can see that beforehand, and a run of calls with the same imports is vast only once. Funded calls that take turns at just under 128 KiB still drain at only six a cut, and only the doors bound those.
+**Cost.** A vast call can lose its time to a stranger's flood. Its author can see that beforehand, and a run of calls with the same imports is vast only once.
+
+**Still open.** Calls that take turns at just under 128 KiB drain at six to eight a cut, and only the doors bound them. With a wrong type for the victim they are free too: entries past a cut's size get places before their types are checked. A model tester had a bid wait 136 cuts behind 1,500 of them, and 385 behind 3,739.
+
+**To try.** Count a call's imports as work at the doors, or bound the import bytes that a line holds.

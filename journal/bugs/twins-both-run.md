@@ -11,6 +11,6 @@ The libraries [look for a twin](rebuilt-payment-pays-twice.md) of a deployment t
 
 **Fix,** under rules 9. The first twin that is accepted or queued claims their bare id, and a later one is refused at no charge. So at most one ever waits with a receipt, and no claim has to outlast the window. One that is refused in the queue, as for a revoked key, gives the claim up.
 
-A claim is a mark among the judged ids, or beside a kept id if the window is long. Those sets cannot forget one item, so a release is one more mark. Signers whose keys never changed leave none, and cost a cut nothing: their id is the bare id. A twin of such a one is refused if it has any receipt, unless it was refused after the change, and the refusal names that receipt.
+A claim is a mark among the judged ids, or beside a kept id if the window is long. Those sets cannot forget one item, so a release is one more mark. Signers whose keys never changed leave none, and cost a cut nothing: their id is the bare id. A twin of such a one is refused if it has any receipt, unless it was refused after the change, and [the refusal](refused-payment-is-called-a-twin.md) names that receipt.
 
 **Left.** What an account's other keys signed under rules 8, and ran then, left no mark. The libraries' search covers that.

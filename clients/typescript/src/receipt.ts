@@ -223,6 +223,7 @@ const OPENINGS = [
   ["too-slow", /^so much work ahead of the deadlines/],
   ["crowded-names", /^reading all that waits on the open names/],
   ["twin", /^a second run of this deployment/],
+  ["see-twin", /^another try at this deployment/],
 ] as const;
 
 export type NoRoomReason = (typeof OPENINGS)[number][0] | "full-ledger";

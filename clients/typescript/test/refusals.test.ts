@@ -10,6 +10,7 @@ test("the refusals that share no-room are told apart", () => {
     "too-slow": "so much work ahead of the deadlines of a second run of this deployment",
     "crowded-names": "reading all that waits on the open names that this program declares",
     twin: "a second run of this deployment. Signed by other keys, it has run or is queued",
+    "see-twin": "another try at this deployment. Signed by other keys, it has a receipt as 0af3",
     "full-ledger": "the 512 bytes that this could keep: it holds 131072",
   };
   for (const [reason, what] of Object.entries(texts)) assert.equal(noRoomReason({ what }), reason);

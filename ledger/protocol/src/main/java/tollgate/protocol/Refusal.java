@@ -63,9 +63,11 @@ public sealed interface Refusal {
    */
   static Refusal ofTwin(@Nullable Hash judged) {
     return new NoRoom(
-        "a second run of this deployment. Signed by other keys, "
-            + (judged == null ? "it has run or is queued" : "it has a receipt as " + judged)
-            + ": do not pay again");
+        judged == null
+            ? "a second run of this deployment. Signed by other keys, it has run or is queued: do not pay again"
+            : "another try at this deployment. Signed by other keys, it has a receipt as "
+                + judged
+                + ": pay again, with a new nonce, only if that is a refusal");
   }
 
   /** A name that stays the same across releases. */

@@ -26,7 +26,7 @@ import tollgate.protocol.Window;
  * run only once.
  */
 final class BareIds {
-  private static final Gate ARE_KEPT = Gate.since(9);
+  static final Gate ARE_KEPT = Gate.since(9);
 
   /** After so many it stays claimed. */
   private static final int MARKS_MAX = 15;

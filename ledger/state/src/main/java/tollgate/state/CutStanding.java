@@ -147,6 +147,14 @@ final class CutStanding implements LedgerView<Candidate> {
     if (frozen != null) {
       return refuse(frozen);
     }
+    if (lineup != null
+        && Earmarks.mayFund(books.queue(), candidate.call())
+        && !lineup.isPlaced(candidate)
+        && earmarks.isOverdrawn(candidate)) {
+      // The merge would refuse it, were it delayed.
+      reasons.put(candidate.id(), Reason.EARMARKS);
+      return Ruling.Plain.CROWDED_OUT;
+    }
     // Nor may it wait for funds in the merge's way, which has later ones on its purse wait too.
     if (lineup != null && earmarks.standInTheWayOf(candidate)) {
       return delayFor(earmarks.isOverdrawn(candidate) ? Reason.SENDER : Reason.EARMARKS, candidate);

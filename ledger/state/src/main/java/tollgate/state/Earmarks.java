@@ -9,6 +9,8 @@ import tollgate.codec.Hash;
 import tollgate.machine.KeptId;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
 
 /**
  * Keeps one merge from spending what queued deployments need. Each that has a place has its demand
@@ -40,6 +42,21 @@ final class Earmarks {
     return parts;
   }
 
+  /**
+   * Whether earmarks bind a call. A change of keys that the account pays for is free of them, or a
+   * thief could hold it off with the very calls that it would stop.
+   */
+  static boolean bind(Call call) {
+    Intent intent = call.intent();
+    return intent.change().isEmpty()
+        || !intent.purses().getFirst().policy().keys().contains(intent.signers().getFirst());
+  }
+
+  /** Whether its payer has a call with a place, which may bring in what this one lacks. */
+  static boolean mayFund(FinalQueue queue, Call call) {
+    return queue.size() > 0 && queue.earmarked(call.payer()) > 0 && !call.intent().isLimited();
+  }
+
   /** Whether one of its purses is short, whatever is earmarked. */
   boolean isOverdrawn(Candidate candidate) {
     Demand demand = candidate.demand();
@@ -58,7 +75,7 @@ final class Earmarks {
       Hash purse = demand.purse(part);
       long more = queue.earmarked(purse) == 0 ? 0 : beyondItsOwn(candidate, part);
       if (more > 0 && more > freeIn(purse)) {
-        return true;
+        return bind(candidate.call());
       }
     }
     return false;

@@ -93,7 +93,8 @@ final class Queueing {
         boolean isOfTokens = !draws.has(purse) && !allowances.has(purse);
         long running =
             part.tokens() > balance && isOfTokens ? books.machine().heldByRunning(purse) : 0;
-        if (part.tokens() - balance > running) {
+        if (part.tokens() - balance > running
+            && !Earmarks.mayFund(books.queue(), candidate.call())) {
           Refusal refusal = new Refusal.ShortOfFunds(purse, part.tokens(), balance, running);
           overdrawn.putIfAbsent(candidate.id(), allowances.explain(draws.explain(refusal)));
         }
@@ -155,7 +156,9 @@ final class Queueing {
         mayKeepPlace
             && earmarks.stream()
                 .allMatch(
-                    it -> it.tokens() <= left.leftOf(it.purse(), balances.applyAsLong(it.purse())));
+                    it ->
+                        it.tokens()
+                            <= left.leftFor(call, it.purse(), balances.applyAsLong(it.purse())));
     List<Hash> lines = keepsPlace ? touches.linesOf(call) : List.of();
     Ticket ticket =
         keepsPlace ? tickets.inLines(call, lines, earmarks) : tickets.withoutPlace(call);

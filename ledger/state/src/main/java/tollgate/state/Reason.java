@@ -20,7 +20,7 @@ enum Reason {
   /** What it imports was final no earlier than itself, or long ago, and has yet to run. */
   PUBLISHER(Keeps.ID),
 
-  /** Queued deployments have earmarked the money that it needs. */
+  /** Queued deployments have earmarked the money that it needs, or may bring it in. */
   EARMARKS(Keeps.ID),
 
   /** Its purses are short for now, what it imports is not final, or a twin is being judged. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Call;
 
 /** What purses have left beside the demands that a merge accepted, and {@link Earmarks}. */
 final class Remainders {
@@ -24,8 +25,8 @@ final class Remainders {
   }
 
   /** Sets so much more of a purse aside, if it has that left. */
-  boolean take(Hash purse, long tokens) {
-    if (leftOf(purse, balances.balance(purse)) < tokens) {
+  boolean take(Call call, Hash purse, long tokens) {
+    if (leftFor(call, purse, balances.balance(purse)) < tokens) {
       return false;
     }
     taken().merge(purse, tokens, Long::sum);
@@ -33,8 +34,9 @@ final class Remainders {
   }
 
   /** Of a purse, an account or an allowance that had a balance before the cut. */
-  long leftOf(Hash purse, long balance) {
-    return balance - taken().getOrDefault(purse, 0L) - queue.earmarked(purse);
+  long leftFor(Call call, Hash purse, long balance) {
+    long earmarked = Earmarks.bind(call) ? queue.earmarked(purse) : 0;
+    return balance - taken().getOrDefault(purse, 0L) - earmarked;
   }
 
   private Map<Hash, Long> taken() {

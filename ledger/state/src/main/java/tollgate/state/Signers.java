@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.service.SignerRecord;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Authority;
@@ -31,6 +32,7 @@ final class Signers {
   private final SignerRoll roll;
   private final boolean canChange;
   private final boolean hasAnyChanged;
+  private final boolean keepsBareIds;
   private final Map<Hash, Optional<Stored>> byKey = new HashMap<>();
 
   Signers(Books books, long timeMs) {
@@ -38,6 +40,7 @@ final class Signers {
     this.store = books.store();
     this.roll = books.signerRoll();
     this.canChange = books.has(CAN_CHANGE);
+    this.keepsBareIds = books.has(BareIds.ARE_KEPT);
     this.hasAnyChanged = canChange && roll.follow(store);
   }
 
@@ -70,11 +73,24 @@ final class Signers {
   Optional<String> lackIn(Intent intent, Parties parties, long ownMs) {
     return mayLackIn(intent) && (intent.concernsOwners() || mayHaveRecord(parties))
         ? Authority.lackIn(
-            intent,
-            parties,
-            ownMs,
-            it -> find(it).map(Stored::owners),
-            it -> Recovery.in(recordOf(it)))
+                intent,
+                parties,
+                ownMs,
+                it -> find(it).map(Stored::owners),
+                it -> Recovery.in(recordOf(it)))
+            .or(() -> lackOfRecord(intent, parties))
+        : Optional.empty();
+  }
+
+  /** {@link BareIds} reads no marks for signers with no record, so they may sign only bare ids. */
+  private Optional<String> lackOfRecord(Intent intent, Parties parties) {
+    return keepsBareIds
+            && intent.concernsOwners()
+            && intent.change().isEmpty()
+            && !hasRecordOfAny(parties)
+        ? Optional.of(
+            "account %s: its keys have not changed yet, so its first key signs as a plain key"
+                .formatted(TextForm.ADDRESS.format(parties.signers().getFirst())))
         : Optional.empty();
   }
 

@@ -185,7 +185,7 @@ final class Verdicts {
       return true;
     }
     if (!call.intent().letsPayerPutUp(kept.tokens())
-        || !remainders.take(kept.payer(), kept.tokens())) {
+        || !remainders.take(call, kept.payer(), kept.tokens())) {
       return false;
     }
     keptUnrun.add(kept.id());

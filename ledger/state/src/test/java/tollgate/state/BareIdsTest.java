@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.CutLimits;
 import tollgate.machine.Budget;
@@ -79,8 +80,54 @@ class BareIdsTest {
 
     exchange.cut(signedBy(10, payment));
 
-    assertThat(exchange.reason(signedBy(10, payment))).isEqualTo("twin");
+    assertThat(exchange.reason(signedBy(10, payment))).isEqualTo("see-twin");
     assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
+  }
+
+  @Test
+  void aTwinOfWhatWasRefusedBeforeThenIsNotCalledPaid() {
+    Entry payment = exchange.transfer(1, 2, MONEY + 1);
+    exchange.cut(payment);
+    exchange.cut(change(FIRST, THREE));
+
+    exchange.cut(signedBy(10, payment));
+
+    assertThat(exchange.reason(signedBy(10, payment))).isEqualTo("see-twin");
+    assertThat(exchange.answer(signedBy(10, payment)).refusal().message())
+        .contains(payment.authorized().id().toString())
+        .doesNotContain("do not pay again");
+  }
+
+  @Test
+  void twinsRunOnceThoughTheKeysHaveNeverChanged() {
+    Entry payment = exchange.transfer(1, 2, 10);
+    Entry listingTheFirstKey = signedBy(1, signedBy(10, payment));
+
+    exchange.cut(listingTheFirstKey);
+    exchange.cut(payment);
+
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/twin-of-a-queued-call-is-called-paid.md",
+      withExceptions = AssertionError.class)
+  void aTwinIsCalledPaidOnlyIfOneRuns() {
+    exchange.cut(change(FIRST, THREE));
+    Owners next = THREE.replacedBy(1, List.of(keyOf(12)));
+    Entry payment = exchange.transfer(1, 2, 10);
+    Entry twin = Resigning.with(payment, it -> it.approvedBy(FIRST.name(), next.keys()));
+    behind(300, List.of(signedBy(10, payment)));
+    exchange.cut(change(THREE, next));
+    exchange.cut();
+
+    exchange.cut(twin);
+    exchange.settle();
+
+    if (exchange.money(1) == MONEY) {
+      assertThat(exchange.reason(twin)).isNotEqualTo("twin");
+    }
   }
 
   @Test

@@ -6,9 +6,15 @@ import static tollgate.state.Exchange.MONEY;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.service.Service;
 import tollgate.machine.Budget;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.Owners;
+import tollgate.protocol.Window;
 import tollgate.state.CheckedCut.Entry;
 import tollgate.state.ServiceStory.Published;
 
@@ -24,6 +30,7 @@ class EarmarksTest {
             freezable asset coin
             method grind() { %s }
             method give() { deposit(mint(coin, 10), caller()) }
+            method refund() { deposit(mint(coin, 10), owner) }
             method block(who: Address) { freeze(coin, who, true) }
             method bid(offer: Stack) { deposit(offer, owner) }
             method redeem(pay: Stack<coin>) { burn(pay) }
@@ -69,6 +76,56 @@ class EarmarksTest {
     assertThat(exchange.fate(bid)).isEqualTo("short-of-funds");
   }
 
+  /** A long window takes a deposit. */
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 3 * Window.BRIEF_MS_MAX})
+  void aChangeOfKeysStopsACallThatHasEarmarkedTheWholePurse(long lifetimeMs) {
+    Entry theft = behindAFlood("mill.bid(draw(wallet, %d))".formatted(MONEY));
+    Owners first = Owners.first(DevelopmentPurses.key(1).publicKey());
+    Owners next = first.replacedBy(1, List.of(DevelopmentPurses.key(10).publicKey()));
+    exchange.lifetimeMs = lifetimeMs;
+    Entry change =
+        Resigning.with(
+            exchange.deployFrom(Exchange.wallet(1), 1, EmptyBlock.PROGRAM, it -> it),
+            it -> it.approvedBy(first.name(), first.keys()).changingTo(next));
+
+    exchange.cut(change);
+    exchange.settle();
+
+    assertThat(exchange.fate(change)).isEqualTo("EXECUTED");
+    assertThat(exchange.reason(theft)).isEqualTo("not-authorized");
+  }
+
+  @Test
+  void aCallWaitsForWhatItsPayersQueuedCallBringsIn() {
+    takerOfCoins();
+    Entry income = behindAFlood("mill.give()");
+    Entry funded = story.block(1, "mill.redeem(draw<coin>(wallet, 20))", mill);
+    Entry beyond = story.block(1, "mill.redeem(draw<coin>(wallet, 21))", mill);
+
+    exchange.cut(funded, beyond);
+    exchange.settle();
+
+    assertThat(Stream.of(income, funded, beyond).map(exchange::fate))
+        .containsExactly("EXECUTED", "EXECUTED", "short-of-asset");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/queue-refuses-what-a-refund-would-fund.md",
+      withExceptions = AssertionError.class)
+  void andForWhatAnothersQueuedCallPaysIt() {
+    takerOfCoins();
+    flood();
+    exchange.cut(story.block(3, "mill.refund()", mill));
+    Entry funded = story.block(0, "mill.redeem(draw<coin>(wallet, 10))", mill);
+
+    exchange.cut(funded);
+    exchange.settle();
+
+    assertThat(exchange.fate(funded)).isEqualTo("EXECUTED");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/payment-passes-a-queued-freeze.md",
@@ -92,9 +149,13 @@ class EarmarksTest {
         "other", "ends never { method take(s: Stack<coin>) { deposit(s, owner) } }");
   }
 
-  private Entry behindAFlood(String body) {
+  private void flood() {
     exchange.cutOf(
         List.of(Stream.generate(() -> story.block(2, "mill.grind()", mill)).limit(40).toList()));
+  }
+
+  private Entry behindAFlood(String body) {
+    flood();
     Entry call = story.block(1, body, mill);
     exchange.cut(call);
     return call;

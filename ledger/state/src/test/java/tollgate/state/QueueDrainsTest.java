@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.machine.Budget;
 import tollgate.state.CheckedCut.Entry;
 import tollgate.state.ServiceStory.Published;
@@ -79,6 +80,37 @@ class QueueDrainsTest {
     assertThat(calls)
         .extracting(exchange::fate)
         .containsOnly(amount == 1 ? "EXECUTED" : "short-of-funds");
+  }
+
+  /** Each imports two services of 60 KB, and assumes a method that the desk does not have. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/free-calls-hold-any-service.md",
+      withExceptions = AssertionError.class)
+  void norDoCallsOfAWrongTypeThatImportALittleLess() {
+    Published desk = story.deploy("desk", "ends never { method pay() { } }");
+    Entry honest = story.block(2, "desk.pay()", desk);
+    String members =
+        "ends never { method ping() { }\nview text(): String<60000> { return \"%s\" } }"
+            .formatted("x".repeat(60_000));
+    List<Published> large = many(32, i -> story.deploy("large" + i, members));
+    story.describe(desk, "ends never { method other() { } }");
+    exchange.cutOf(
+        List.of(
+            many(
+                320,
+                i -> {
+                  Published one = large.get(2 * i % 32);
+                  Published two = large.get(2 * i % 32 + 1);
+                  String body =
+                      "%s.ping()\n%s.ping()\ndesk.other()".formatted(one.label(), two.label());
+                  return story.block(1, body, one, two, desk);
+                })));
+    exchange.cut(honest);
+
+    IntStream.range(0, 10).forEach(_ -> exchange.cut());
+
+    assertThat(exchange.fate(honest)).isEqualTo("EXECUTED");
   }
 
   @Test
