@@ -55,6 +55,12 @@ class ConditionsTest {
           emit(count(pot) * xs.nth(0)); xs Exactly
           emit(count(pot) * sum(xs)); xs Exactly
           emit(xs.length() * 5); ''
+          if (b >= 10) { Nil } else { emit([1, 2, 3].nth(b)) }; b Exactly
+          if (a == 5) { emit([1, 2, 3].nth(b)) }; a Exactly b Exactly
+          if (a == 5) { emit(count(pot) / b) }; a Exactly b Exactly
+          if (a == 5) { split pot at b into x, y { Nil } else { Nil } }; a Exactly b Exactly
+          if (a > 0) { emit(count(pot) / a) }; ''
+          if (b == 5) { split pot at a into x, y { Nil } else { Nil } }; ''
           """)
   void whatMeetsThemIsNotRefused(String body, String expected) {
     VerifiedProgram program =

@@ -107,7 +107,8 @@ final class ArgumentFaults {
 
   /**
    * The parameters, by index, for which the ends of a range say nothing of the values between:
-   * those in an index, a computed divisor or a difference, and those whose items or type matter.
+   * those in an index, a computed divisor or a difference, and those whose items or type matter. So
+   * are those in a test that the arguments decide, and in what may fault behind it.
    */
   Set<Integer> unrangedParameters(List<Data> arguments) {
     Set<Value> given = arguments.stream().map(Value.Constant::new).collect(Collectors.toSet());
@@ -117,6 +118,10 @@ final class ArgumentFaults {
     for (Proc proc : flow.procs.stream().filter(it -> !flow.isTried(it)).toList()) {
       Function<List<Expr>, List<Integer>> behind = it -> parametersBehind(it, proc, origins);
       boolean isSure = mentions(Terms.parts(proc), given) && !isChosenBy(proc, given);
+      if (!isSure && mentions(Terms.parts(proc), given)) {
+        found.addAll(
+            isChosenBy(proc, given, this::isDecided) ? Set.of() : gated(proc, hazards, behind));
+      }
       List<List<Expr>> signed = new ArrayList<>();
       if (isSure && proc instanceof Proc.Send send) {
         signed.addAll(countersOf(send));
@@ -152,6 +157,41 @@ final class ArgumentFaults {
           .forEach(found::addAll);
     }
     return found;
+  }
+
+  /** The parameters that lead to a process and may make it fault, unless 0 and the ends show it. */
+  private Set<Integer> gated(
+      Proc proc, Hazards hazards, Function<List<Expr>, List<Integer>> behind) {
+    List<Expr> picked = new ArrayList<>();
+    List<Expr> bounded = new ArrayList<>();
+    if (proc instanceof Proc.Send send) {
+      countersOf(send).stream().filter(this::isKnown).forEach(bounded::addAll);
+    }
+    if (routes.handleTokens() && !flow.nesting().takers(proc).isEmpty()) {
+      for (Expr part : Terms.parts(proc)) {
+        picked.addAll(pickersIn(part));
+        if (part instanceof Expr.Apply(_, Op op, List<Expr> operands)
+            && (op == Op.DIVIDE || op == Op.REMAINDER)) {
+          bounded.add(operands.getLast());
+        }
+      }
+      hazards.needsOf(proc).stream()
+          .filter(it -> it.kinds().contains(Kind.NAT))
+          .map(Hazards.Need::operand)
+          .filter(
+              it ->
+                  !(flow.nesting().resolve(it) instanceof Expr.Var(int slot)
+                      && flow.draft().variables().declared(slot) == Sort.Basic.NAT))
+          .forEach(bounded::add);
+      bounded.removeIf(it -> !isKnown(List.of(it)));
+    }
+    Set<Integer> found = new TreeSet<>(behind.apply(picked));
+    boolean picks = !found.isEmpty();
+    found.addAll(behind.apply(bounded));
+    if (!found.isEmpty()) {
+      found.addAll(behind.apply(testsBefore(proc, it -> !isDecided(it))));
+    }
+    return picks || found.size() > 1 ? found : Set.of();
   }
 
   private static List<List<Expr>> countersOf(Proc.Send send) {
@@ -247,6 +287,17 @@ final class ArgumentFaults {
     return isChosenBy(proc, given, this::isTaken);
   }
 
+  /** Whether the arguments alone decide a test, so that some others in their range may pass it. */
+  private boolean isDecided(Nesting.Step step) {
+    List<Expr> tested =
+        switch (step.around()) {
+          case Proc.If choice -> List.of(choice.condition());
+          case Proc.Match match -> List.of(match.target());
+          default -> List.of();
+        };
+    return step.quote() == null && flow.literals(tested).size() == 1;
+  }
+
   private boolean isTaken(Nesting.Step step) {
     if (step.quote() != null) {
       return false;
@@ -271,6 +322,10 @@ final class ArgumentFaults {
   }
 
   private boolean isChosenBy(Proc proc, Set<Value> given, Predicate<Nesting.Step> isPassed) {
+    return mentions(testsBefore(proc, isPassed), given);
+  }
+
+  private List<Expr> testsBefore(Proc proc, Predicate<Nesting.Step> isPassed) {
     List<Expr> tests = new ArrayList<>();
     Terms.parts(proc).stream()
         .filter(
@@ -293,7 +348,7 @@ final class ArgumentFaults {
         }
       }
     }
-    return mentions(tests, given);
+    return tests;
   }
 
   /** Whether some parts of expressions, or what their variables were bound to, may be arguments. */

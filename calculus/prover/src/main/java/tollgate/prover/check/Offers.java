@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
@@ -33,6 +34,7 @@ final class Offers {
   private final Flow flow;
   private final Entries entries;
   private final OwnItems ownItems;
+  private @Nullable KeptValues kept;
 
   private Offers(Subject subject) {
     this.subject = subject;
@@ -51,9 +53,13 @@ final class Offers {
 
   private boolean isUnpriced(Proc proc) {
     return proc instanceof Proc.Send send
-        ? (isStrangers(send.channel()) || isComputed(send.channel()) || isUnregistered(send))
+        ? (isStrangers(send.channel())
+                || isComputed(send.channel())
+                || isUnregistered(send)
+                || isEarlierCallers(send.channel()))
             && !ownItems.isOne(send.channel(), send)
-        : proc instanceof Proc.Eval eval && isStrangers(eval.code());
+        : proc instanceof Proc.Eval eval
+            && (isStrangers(eval.code()) || isEarlierCallers(eval.code()));
   }
 
   /** A stack in the message itself goes home if the message is left out. */
@@ -203,6 +209,29 @@ final class Offers {
     return subject.stage == Subject.Stage.SOURCE
         && subject.routes.of(send).given() == null
         && flow.values(send.channel()).stream().anyMatch(Value.Registered.class::isInstance);
+  }
+
+  /**
+   * A caller answers for an untyped name only in the call that brought it. The flow does not tell a
+   * map's entries apart, so only a new source is refused: built code may hold its users' money.
+   */
+  private boolean isEarlierCallers(Expr used) {
+    if (subject.stage != Subject.Stage.SOURCE
+        || flow.values(used).stream()
+            .noneMatch(
+                it ->
+                    Flow.isFromCaller(it)
+                        && Store.mayBeAnyName(it)
+                        && entries.sortOf(it) instanceof Sort.Basic)) {
+      return false;
+    }
+    if (kept == null) {
+      Triggers triggers = new Triggers(flow, subject.routes, _ -> false);
+      kept =
+          new KeptValues(
+              flow, subject.routes, triggers, (one, other) -> areOfOneCall(one, other, triggers));
+    }
+    return kept.mayBeOne(used);
   }
 
   private boolean isStrangers(Expr used) {
