@@ -48,6 +48,18 @@ This was half way through the work, on another such machine. No run of either bu
 
 The compilers took 15 to 23 µs of a service call there, and 30 to 49 of a plain one. 10,000 a second on one core was not tried, since neither build carried 8,000 on these machines.
 
+## At the brief's peak
+
+Sixteen validators took 833 plain deployments a second, with 200,000 purses, for 40 s after 20. All six runs passed. The host held up 0.8.0's runs more: 10 to 21 s over all cores, against 0 to 9.
+
+| | 0.8.0 | `511d00ee` |
+|---|---|---|
+| p50, in ms | 399, 382, 383 | 384, 378, 380 |
+| p99 | 659, 496, 499 | 497, 484, 487 |
+| µs for each | 774, 683, 704 | 676, 652, 682 |
+
+The median p99 is 12 ms better, about what 0.8.0 had [lost to 0.7.0](bugs/plain-load-slower-than-0.7.0.md). That release was not run, nor were starved validators.
+
 ## What stands in the way
 
 We had expected flat deployments to halve the stages that walk their objects. They took off a tenth to a third. What is left is mostly not objects: signatures, pairings, SHA-256 and TLS run at the processor's rate, and the rest has no part over a microsecond or two.

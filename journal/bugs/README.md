@@ -9,15 +9,19 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | Bug | Ids | Test |
 |---|---|---|
 | [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
+| [A flawed contract is paid through what an earlier plain upgrade left running](earlier-upgrade-hides-a-flawed-callee.md) | none | [`AuditTest.whatAnEarlierPlainUpgradeLeftRunningIsReviewed`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
 | [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail. [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) passes |
+| [A sound service is called false once an upgraded import has ended](ended-import-locks-its-importer.md) | none | [`AuditTest.aServiceCanStillBeCalledOnceAnUpgradedImportHasEnded`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), of the part that is fixed |
 | [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail |
 | [The explorer verifies nothing](explorer-shows-the-ledgers-types.md) | K18 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts): "a balance that its validator has changed is not shown" is expected to fail |
 | [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java), [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) are expected to fail |
+| [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`QueueDrainsTest.norDoCallsOfAWrongTypeThatImportALittleLess`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) is expected to fail. These cover the part that is fixed: [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [In a full ledger, trials that fail late hold all plain contracts for free](free-trials-hold-plain-contracts.md) | none | [`FullLedgerTest.andHoldNoOtherCallUp`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) is expected to fail. [`FullLedgerTest.trialsThatFailLateShareACut`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) covers the part that is fixed |
 | [A stranger who fills the ledger stops other services' new rows](full-ledger-stops-new-rows.md) | none | [`NoRoomTest.aStrangerWhoFillsTheLedgerStopsNoOtherService`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A leader that keeps the queue full can keep out a large block for its term](full-queue-excuses-a-censor.md) | none | [`UnrunTest.aFullQueueExcusesNoCensorOfALargeBlock`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) is expected to fail |
 | [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts). [`HandoverListTest.aCommitteeOf300CanChangeDailyForTwelveYears`](../../network/schema/src/test/java/tollgate/schema/HandoverListTest.java) is expected to fail |
 | [Each ended service leaves a record for good](kept-labels-fill-the-ledger.md) | none | [`AfterTheEndTest.norDoLaterOnes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) is expected to fail |
+| [A payment stood while its order bounced, on a name that an earlier caller had left](name-from-a-map-pays-without-its-order.md) | `name-from-a-map-pays-without-its-order` | [`KeptNamesTest`](../../calculus/prover/src/test/java/tollgate/prover/KeptNamesTest.java). Its `oneWhoseTillAnyCallerCanReplaceIsRefused` is expected to fail |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
 | [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) |
@@ -25,10 +29,14 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A draw on an asset can pass a queued freeze](payment-passes-a-queued-freeze.md) | none | [`EarmarksTest.aDrawStaysBehindAQueuedFreeze`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) is expected to fail |
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
 | [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | K85 | [`TrustedValuesTest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java). Its `behindATestThatTheStateDecides` is expected to fail |
+| [A call that needs what a queued call will pay it is refused, or takes a later time](queue-refuses-what-a-refund-would-fund.md) | none | [`EarmarksTest.andForWhatAnothersQueuedCallPaysIt`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) is expected to fail |
+| [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnMachinesTwiceAsStarved`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
+| [In TypeScript, a saved deployment can go to code that it was not built against](saved-text-skips-the-built-against-check.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts), of the part that is fixed |
 | [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
 | [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A stranger who listens on an open name can have others' calls on it refused](squatter-has-calls-refused.md) | none | [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail |
 | [The targets for waits and rates are missed](targets-are-missed.md) | none | none. Speed is shown by benchmarks, and [the manual](../../docs/performance.md#repeating-them) says how to repeat them |
+| [A payment can be refused as `twin` though its queued twin is then refused too](twin-of-a-queued-call-is-called-paid.md) | none | [`BareIdsTest.aTwinIsCalledPaidOnlyIfOneRuns`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) is expected to fail |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
@@ -44,7 +52,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Timers that each set two more hold `on end` off](multiplying-timers-hold-off-the-end.md) | none | [`ServiceEndTest.timersThatEachSetTwoMoreDoNotHoldOffTheEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [Plain output costs no steps](plain-output-costs-no-steps.md) | K32 | [`CutSharesTest.longPlainOutputCostsMoreThanShort`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
-| [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnMachinesTwiceAsStarved`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
 | [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
@@ -101,9 +108,10 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A liar's small calls of a program with many names make every payment wait](dear-calls-stall-honest-leaders.md) | `liars/dear-calls-stall-honest-leaders` | [`VerdictsTest.aCheckMakesNoneOfAnEntrysNames`](../../network/validator/src/test/java/tollgate/validator/execution/VerdictsTest.java) and [`IntakeTest.copiesOfACallWithManyNamesShareOneCall`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java). They count bytes allocated |
 | [Doors turned a revocation away in a full ledger, or behind its own payer](doors-turn-away-a-revocation.md) | `full-ledger-turns-away-a-revocation`, K33 | [`WaitingTest.aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [The explorer misreported refusals, signers and values](explorer-misreports-signers-and-values.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
+| [In TypeScript, calls that were read from `feed` lost their arguments' names](feed-loses-arguments-names.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
+| [A validator that was still filling called an intent `pruned`](filling-node-calls-intents-pruned.md) | none | [`InquiriesTest`](../../network/validator/src/test/java/tollgate/validator/InquiriesTest.java) |
 | [A payment that an account's first key built again paid twice](first-key-pays-twice.md) | `money/first-key-pays-twice` | [`AccountsTest.soDoesOneThatTheAccountsFirstKeyBuildsAgain`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), and its twin in [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A `return` in a cell's first value left later cells blank](first-value-return-skips-cells.md) | `contracts/first-value-return-skips-cells` | [`HonestServicesTest.noFirstValueReturnsBeforeTheOthersAreSet`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `theAdviceForAFirstValueThatCanFailGivesSoundCode` |
-| [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [In a full ledger an escrow refunded the shipper although delivery was confirmed](full-ledger-turns-an-escrow.md) | `K3-full-ledger-turns-an-escrow`, K3 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A slip could name a guardian whom no one holds](guardian-in-hexadecimal.md) | `guardian-in-hexadecimal` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A validator at half the network's speed sometimes opened its door](half-speed-passes-its-trial.md) | none | [`LeapsTest.aSlowValidatorStaysNearAndShutsItsDoorUntilItKeepsUp`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
@@ -130,6 +138,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [`name` said that another could take an ended service's label](name-says-another-can-take-the-label.md) | `name-says-another-can-take-the-label` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [When the last validator stops, the critical alert clears](no-critical-alert-when-all-are-down.md) | `no-critical-alert-when-all-are-down` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
 | [Five other refusals are tagged `no-room`](no-room-has-six-meanings.md) | none | [`NoRoomTest.aCeilingIsNotTakenForAFullLedger`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java), and one assertion in the tests of each other reason |
+| [TypeScript stopped paying a service when its import was upgraded](notice-does-not-cover-an-importer.md) | none | [`AuditTest.theReviewOfAnImporterCoversTheCodeThatIsPostedForItsImport`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
 | [One start of an earlier release deleted confirmed receipts](old-release-eats-new-history.md) | `operator/old-release-eats-new-history` | [`DataFolderTest.aFolderThatAReleaseHasWrittenInIsClosedToThoseBeforeIt`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [One bit in the list of a sealed file lost all of its cuts](one-bit-in-a-sealed-file-loses-all-its-cuts.md) | `one-bit-in-a-sealed-file-loses-all-its-cuts` | [`CutLogFaultsTest.oneBitInTheListOfASealedFileCostsAVoterNoCut`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
 | [One flipped bit loses some of a validator's cuts for good](one-bit-loses-a-validators-cuts.md) | `one-bit-loses-a-validators-cuts` | [`CutLogFaultsTest.oneBitInAVotersOpenFileCostsOnlyItsChunk`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`CutLogFaultsTest.andThatChunkIsAGapToBeFilled`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java), [`LackedCutsTest.aDamagedChunkIsFetchedAgain`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
@@ -137,6 +146,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Behind a proxy, one client's bad requests end the others' streams](one-clients-bad-requests-end-all-streams.md) | `one-clients-bad-requests-end-all-streams` | [`MultiplexerTest.noNumberOfBadRequestsEndsAnotherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [One old balance took the last payments out of a day's statement](one-follower-cuts-a-statement-short.md) | `one-follower-cuts-a-statement-short` | [`PaymentReportsTest.anOldBalanceDoesNotShortenAPeriodThatIsOver`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [Any one liar in a crew silences it](one-liar-silences-its-crew.md) | none | [`CrewsTest.norDoThoseThatAtOnceTellTheirCrewsToStandDown`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
+| [One outage during `ServiceMethod.find` made that method refuse every call](one-outage-breaks-a-java-method.md) | none | [`AuditTest.aLibraryThatHasPaidAServiceStopsOnceAnUpgradeBringsAFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), of a flaw that an upgrade can mend. No test cuts the link |
 | [One owner's damaged key file stopped the other two](one-owners-key-file-blocks-the-other-two.md) | `one-owners-key-file-blocks-the-other-two` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [Bids were refused for good by an auction that then went on](open-auction-is-called-retired.md) | `open-auction-is-called-retired` | [`WaitingTest.aBidAfterTheFirstCloseWaitsForOneThatPutsItOff`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [In TypeScript an outside key could not pay or sponsor a file](outside-key-cannot-sponsor-or-pay-a-file.md) | `outside-key-cannot-sponsor-or-pay-a-file` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
@@ -149,21 +159,26 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Posting an upgrade that adds an import made the queued calls behind it late](posted-upgrade-makes-timely-bids-late.md) | `posted-upgrade-makes-timely-bids-late` | [`WaitingTest.norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [The compiler passed a price that is skipped in a timer, or whose change it could not follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), and the three tests after it |
 | [A guardian's proposal read as the account's own call](proposal-passes-for-the-owners.md) | `proposal-passes-for-the-owners` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [A flood gets a bid refused that its own queued withdrawal funds](queue-refuses-a-bid-that-its-withdrawal-funds.md) | `queue-refuses-a-bid-that-its-withdrawal-funds` | [`EarmarksTest.aCallWaitsForWhatItsPayersQueuedCallBringsIn`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [One liar's queue shuts every lane](queue-shuts-all-lanes.md) | none | [`UnrunTest.aLaneWithinItsShareFitsWhateverAnotherOwes`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
 | [A late bid passed the close because it had been queued for 10 s](queue-uses-up-the-patience-for-timers.md) | none | [`TimersInLineTest.aLateBidThatWaitedForLongStillWaitsForTheTimersBeforeTheClose`](../../ledger/state/src/test/java/tollgate/state/TimersInLineTest.java) |
 | [A timely bid was lost if a service passed it on](queued-bid-loses-through-a-broker.md) | `K1-queued-bid-loses-through-a-broker`, K1 | [`WaitingTest.aPlainDeadlineWaitsForABidThatAServicePassesOn`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A queued deployment that outlived its long window halted every validator](queued-call-outlives-its-window.md) | `halts/queued-call-outlives-its-window-and-halts-all` | [`QueueAtItsLimitsTest.aQueuedRunOutlivesItsLongWindow`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java) and `aQueuedPaymentRunsInTheCutThatRefundsItsId`, and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [A timely bid failed the test of `now()`](queued-call-sees-a-late-clock.md) | `K14-queued-call-sees-a-late-clock`, K14 | [`WaitingTest.aQueuedCallSeesTheTimeAtWhichItWasFinal`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A queued bid that asked for more time closed the auction](queued-extension-closes-an-auction.md) | `queued-extension-shuts-out-timely-calls` | [`WaitingTest.queuedBidsThatAskForMoreTimeThanIsLeftDoNotCloseTheLot`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A flawed contract was paid while its own deployment was queued](queued-pin-skips-the-review.md) | none | [`ReviewsTest`](../../clients/java/src/test/java/tollgate/client/ReviewsTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A queued run's receipts came out of order, and missed its signers](queued-runs-receipts-mislead.md) | `follow-up-comes-before-the-final-receipt`, `signer-never-hears-how-a-long-run-ended`, `queued-long-run-lacks-whole-run` | [`WaitingTest.aQueuedRunGetsItsReceiptsInOrderAndItsSignerHearsOfTheFirstAndLast`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A payment that was built again paid twice, after its key was renewed](rebuilt-payment-pays-twice.md) | `rebuilt-payment-pays-twice` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A recovery from disaster hung if both survivors had just leapt](recovery-hangs-after-survivors-leapt.md) | none | [`SkippedHeightsTest.aRecoveryEndsThoughBothSurvivorsHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A guardian took an account although its cancel was final in time](recovery-overtakes-a-final-cancel.md) | `recovery-overtakes-a-final-cancel` | [`WaitingTest.aFinishStaysBehindACancelThatWasFinalInTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A payment that never ran is refused with "do not pay again"](refused-payment-is-called-a-twin.md) | `refused-payment-is-called-a-twin` | [`BareIdsTest.aTwinOfWhatWasRefusedBeforeThenIsNotCalledPaid`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) |
 | [Renewing a limited key stopped its bot](renewing-a-limited-key-stops-the-bot.md) | `renewing-a-limited-key-stops-the-bot` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [Replacing every validator's disk in turn loses the earlier cuts](replaced-disks-lose-every-intent.md) | `replaced-disks-lose-every-intent` | [`LackedCutsTest.everyDiskIsReplacedAsSoonAsTheLastIsReady`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
 | [Replacing one guardian lowered their threshold and their delay](replacing-a-guardian-weakens-recovery.md) | `money/replacing-a-guardian-weakens-recovery` | [`AccountsTest.replacingAGuardianKeepsTheirThresholdAndDelay`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [Replacing a key turned two of three into one of three](replacing-a-key-silently-lowers-the-threshold.md) | `replacing-a-key-silently-lowers-the-threshold` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [After a leap, a copy of what has run waits out its time and is called pending](resend-after-a-leap-stays-pending.md) | `resend-after-a-leap-stays-pending` | [`WaitersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WaitersTest.java) |
+| [A fast clock waived the review of a call that was retried](retry-pays-a-flawed-contract.md) | none | [`ReviewsTest`](../../clients/java/src/test/java/tollgate/client/ReviewsTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
+| [A change of keys waits for the thief's queued call](revocation-waits-for-the-thiefs-earmark.md) | `revocation-waits-for-the-thiefs-earmark` | [`EarmarksTest.aChangeOfKeysStopsACallThatHasEarmarkedTheWholePurse`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [After a rolling restart, a needed validator could not catch up](rolling-restart-strands-a-needed-validator.md) | none | [`SkippedHeightsTest.oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A second owner's key was recorded as the caller](second-owners-key-is-recorded-as-the-caller.md) | `second-owners-key-is-recorded-as-the-caller` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A service with a timer in every cut never left the queue](service-with-timers-never-leaves-the-queue.md) | `service-with-timers-never-leaves-the-queue` | [`WaitingTest.theQueueDrainsThoughATimerIsDueInEveryCut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
@@ -182,8 +197,11 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A stranger's text showed as the payer's, on money that a service paid](stranger-writes-a-payers-reference.md) | `stranger-writes-a-payers-reference` | [`PaymentReportsTest.whatAServiceCollectsHasNoPayersReference`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [`submit` paid, and then exited with an error](submit-fails-after-paying.md) | `submit-fails-after-paying` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A call with a thousand rows was refused in an empty ledger](thousand-rows-are-refused.md) | none | [`LateCallsTest.andACallThatGoesThroughAThousandRows`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [Twins both run if the account has no record yet](twin-runs-twice-before-the-first-change.md) | `twin-runs-twice-before-the-first-change` | [`BareIdsTest.twinsRunOnceThoughTheKeysHaveNeverChanged`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) |
 | [One payment, signed by two sets of an account's keys, can run twice](twins-both-run.md) | none | [`BareIdsTest`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java), [`AccountsTest.twinsThatAreSentAsBytesPayOnce`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A sound contract with two paid orders could no longer be called](two-paid-orders-lock-a-sound-contract.md) | none | [`OffersTest.aRunningContractWithTwoPaidOrdersCanStillBeCalled`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [A typed call threw after it had run and paid](typed-call-throws-after-it-has-paid.md) | `typed-call-throws-after-it-has-paid` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`PaymentReportsTest.aCallsReceiptIsShownThoughItsMessagesCannotBeRead`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
+| [TypeScript deployed and paid a contract whose arguments the command refuses](typescript-pays-what-deploy-refuses.md) | `typescript-pays-what-deploy-refuses` | [`ConditionsTest.whatMeetsThemIsNotRefused`](../../calculus/prover/src/test/java/tollgate/prover/ConditionsTest.java) |
 | [A few small deployments stalled every validator for ten seconds](unmetered-work-stalls-cuts.md) | `contracts/deadline-search-stalls-cuts`, `contracts/timer-walks-its-else-unmetered`, `contracts/outlet-analysis-is-quadratic` | [`UnmeteredWorkTest`](../../ledger/state/src/test/java/tollgate/state/UnmeteredWorkTest.java), which holds what a cut allocates to its ticks |
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [The command paid a flawed contract that lay behind a plain upgrade](upgrade-hides-a-flawed-callee.md) | `clients/upgrade-hides-a-flawed-callee` | [`DeceptionTest.aFlawedContractBehindAPlainUpgradeIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
