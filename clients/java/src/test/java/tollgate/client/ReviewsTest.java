@@ -55,9 +55,12 @@ class ReviewsTest {
 
   private Fate fateOf(Draft payment, Receipt.Status ofPin) {
     byte[] receipt = network.receipt(PIN, ofPin, network.quorum()).encode(new Encoder()).toArray();
-    network.get(0).refuseReads(new Problem(ErrorCode.UNKNOWN, "there is none"));
-    network.get(0).routes =
-        uri -> Optional.of(receipt).filter(_ -> uri.getPath().contains(PIN.toString()));
+    MockNetwork.Mock validator = network.get(0);
+    new MockLedger(network, 1).serve(validator, page -> page);
+    var ledger = validator.routes;
+    validator.refuseReads(new Problem(ErrorCode.UNKNOWN, "there is none"));
+    validator.routes =
+        uri -> uri.getPath().contains(PIN.toString()) ? Optional.of(receipt) : ledger.apply(uri);
     return client.submit(payment.build()).join().fate();
   }
 
