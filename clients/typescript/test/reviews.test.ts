@@ -71,9 +71,10 @@ test("a clock that is ahead does not waive the review, and the network's does", 
   const buy = await client.method(nameOf("flawed"), "buy");
   const callFor = (validForMs: number) =>
     buy.call(net.network, { signers, arguments: { pay: 100n }, validForMs });
-  const [brief, call] = [callFor(1), callFor(20_000)];
+  const brief = callFor(1);
   await until("it expires", async () => (await client.submit(brief)).kind !== "unknown");
 
+  const call = callFor(20_000);
   const trueNow = Date.now.bind(Date);
   t.mock.method(Date, "now", () => trueNow() + 21_000);
   assert.equal(gistOf(await client.submit(call)), "unchecked-code");

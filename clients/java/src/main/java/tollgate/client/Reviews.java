@@ -96,8 +96,8 @@ final class Reviews {
     boolean hasRun = false;
     long deadlineMs = askedMs + Math.min(client.options().patienceMs() / 2, Client.WAIT_MS_MAX);
     // It may be on its way, or queued. Once it has run, a name that it lacks has gone.
-    while (!callees.missing().isEmpty() && !hasRun && System.currentTimeMillis() < deadlineMs) {
-      long waitMs = Math.max(1, deadlineMs - System.currentTimeMillis());
+    while (!callees.missing().isEmpty() && !hasRun) {
+      long waitMs = Math.max(PAUSE_MS, deadlineMs - System.currentTimeMillis());
       var proof = network.ifKept(client.receipt(wanted.pin(), waitMs));
       if (proof.isEmpty()) {
         break;
@@ -105,6 +105,9 @@ final class Reviews {
       Receipt receipt = proof.get().receipt();
       hasRun = receipt.status() != Receipt.Status.RUNNING;
       if (!hasRun) {
+        if (System.currentTimeMillis() >= deadlineMs) {
+          break;
+        }
         pause().join();
       }
       callees = Callees.of(List.of(wanted), known, network.from(receipt.height()));
