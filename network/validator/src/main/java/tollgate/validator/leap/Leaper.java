@@ -345,8 +345,12 @@ public final class Leaper {
     servers.onLanded(whole.server, whole.route().spanMicros() >= QUICK_TIMES * tookMicros);
     long gap = progress.networkHeight() - height;
     if (gap < Math.max(gapToBeat, SNAPSHOT_GAP_HEIGHTS)) {
+      // The first has no gap to beat, so it must make up for the time that it was awaited.
+      boolean isFirst = gapToBeat == Long.MAX_VALUE && gap >= SNAPSHOT_GAP_HEIGHTS;
+      if (!isFirst || whole.route().spanMicros() >= loop.nowMicros() - gainedMicros) {
+        gainedMicros = loop.nowMicros();
+      }
       gapToBeat = gap - gap / 8;
-      gainedMicros = loop.nowMicros();
     }
   }
 
