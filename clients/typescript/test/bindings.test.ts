@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { after, test } from "node:test";
 import {
+  Account,
   type Address,
   type Bindings,
   checkAddress,
@@ -13,6 +14,7 @@ import {
   payment,
   Purse,
   referencesOf,
+  replaceOwners,
   TOKEN,
   SigningKey,
   verifyParticulars,
@@ -145,6 +147,11 @@ test("a call that has run is executed, though its result does not fit the bindin
 
 test("a stranger's serial of 2^60 leaves particulars readable", async (t) => {
   const [stranger, unused] = [SigningKey.development(5), SigningKey.development(6)];
+  // Only an account whose keys have changed may list approvers.
+  const first = Account.first(stranger);
+  const next = first.withOwners([stranger, SigningKey.development(25)], 1);
+  const change = await net.submit(replaceOwners(net.network, first, next));
+  await net.client.owners(first.address, change.height);
   const plain = payment(net.network, { signers: [stranger], to: bobs, amount: 1n, reference: "A" });
   const encode = Object.getOwnPropertyDescriptor(Encoder.prototype, "nat")?.value as Encoder["nat"];
   t.mock.method(Encoder.prototype, "nat", function (this: Encoder, value: number) {
