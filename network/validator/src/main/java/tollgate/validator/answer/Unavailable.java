@@ -12,7 +12,7 @@ public record Unavailable(Reason reason, String message) {
     BUSY,
     /** The source or the payer has had its share. */
     THROTTLED,
-    /** The validator is starting, catching up or rebuilding, or is below the height asked for. */
+    /** The validator is starting, catching up, rebuilding or late, or is below the height asked. */
     BEHIND,
     /** The validator has seen no recent certified cut, and may be cut off. */
     STALE,

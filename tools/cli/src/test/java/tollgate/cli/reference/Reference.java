@@ -110,7 +110,7 @@ final class Reference {
     addCodes(
         page,
         "Not admitted",
-        "Why a validator will not take a deployment now.",
+        "The `reason` of an error: why a validator will not take a deployment, or a read, now.",
         Unavailable.Reason.class);
     addCodes(page, "Refusals", "In a `refused` receipt. Nothing was charged.", Refusal.class);
     addCodes(page, "Faults", "In a `faulted` receipt, or a `follow-up`.", Fault.Reason.class);
