@@ -7,6 +7,11 @@ import tollgate.host.Disk;
 
 /** The names {@code <kind>-v<version>-<number>} of one kind of file. */
 public record FileNames(String kind, int version) {
+  /** Of any kind. All data lies in such files, and the others are marks that a start may make. */
+  public static boolean areAnyOn(Disk disk) {
+    return disk.names().stream().anyMatch(name -> name.matches(".*-v\\d+-.*"));
+  }
+
   public String of(long number) {
     return String.format(Locale.ROOT, "%s%016d", prefix(), number);
   }

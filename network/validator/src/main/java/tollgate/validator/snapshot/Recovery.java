@@ -13,6 +13,7 @@ import tollgate.host.Loop;
 import tollgate.protocol.Genesis;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
+import tollgate.validator.files.FileNames;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
@@ -108,7 +109,7 @@ public final class Recovery {
   }
 
   public void start() {
-    boolean isEmpty = host.disk().names().isEmpty();
+    boolean isEmpty = !FileNames.areAnyOn(host.disk());
     snapshots.saved().open(peers.committee(), () -> openNewest(/* mayWaitForPeers= */ isEmpty));
   }
 

@@ -21,6 +21,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Receipt;
+import tollgate.sim.world.Cluster;
 import tollgate.validator.Phase;
 import tollgate.validator.Receipts;
 import tollgate.validator.Settings;
@@ -81,6 +82,19 @@ class ComingBackTest {
 
     assertThat(rig.at(1).status().snapshotHeight()).isGreaterThan(height);
     rig.assertHasAllSaved(1);
+  }
+
+  /** A node leaves such a mark before it starts. */
+  @Test
+  void itBuildsNoGenesisThoughItHasAMark() {
+    Rig rig = new Rig(2, 4, Settings.STANDARD);
+    rig.payFor(5);
+    rig.member(1).wipe();
+    rig.member(1).disk().open("born-1").close();
+    rig.start(1);
+
+    rig.world.runUntil(() -> rig.at(1).status().storage().isPresent(), 10 * Cluster.SECOND);
+    assertThat(rig.count(1, Count.SNAPSHOTS_FETCHED)).isOne();
   }
 
   @ParameterizedTest
