@@ -13,15 +13,17 @@ final class Schedule implements Predicate<Checkpoint> {
 
   private final long intervalMs;
   private final long shiftMs;
+  private final long receiptsMax;
   private Checkpoint last;
   private long receiptsAtLastPick;
 
   Schedule(long intervalMs, Checkpoint start) {
-    this(intervalMs, 0, start);
+    this(intervalMs, 0, Long.MAX_VALUE, start);
   }
 
-  /** With the intervals beginning so much earlier. */
-  Schedule(long intervalMs, long shiftMs, Checkpoint start) {
+  /** With the intervals beginning so much earlier, and a pick after so many receipts too. */
+  Schedule(long intervalMs, long shiftMs, long receiptsMax, Checkpoint start) {
+    this.receiptsMax = receiptsMax;
     this.shiftMs = shiftMs;
     this.intervalMs = intervalMs;
     this.last = start;
@@ -36,8 +38,9 @@ final class Schedule implements Predicate<Checkpoint> {
   public boolean test(Checkpoint next) {
     long stepMs = intervalMs * (next.receiptCount() > receiptsAtLastPick ? 1 : IDLE_INTERVALS_MAX);
     boolean isDue =
-        last.height() > 0
-            && (next.timeMs() + shiftMs) / stepMs > (last.timeMs() + shiftMs) / stepMs;
+        next.receiptCount() - receiptsAtLastPick >= receiptsMax
+            || (last.height() > 0
+                && (next.timeMs() + shiftMs) / stepMs > (last.timeMs() + shiftMs) / stepMs);
     last = next;
     if (isDue) {
       receiptsAtLastPick = next.receiptCount();

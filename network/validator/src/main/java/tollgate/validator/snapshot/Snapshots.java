@@ -45,6 +45,9 @@ public final class Snapshots {
   /** Restart points are saved this many times as often as the snapshots that are offered. */
   private static final int RESTARTS_PER_OFFER = 6;
 
+  /** And after so many receipts, which a process that has just started runs again in seconds. */
+  private static final long RECEIPTS_PER_RESTART = 10_000;
+
   /** By the golden ratio, any run of validators saves its restart points at evenly spread times. */
   private static final double STAGGER = 0.618;
 
@@ -100,7 +103,8 @@ public final class Snapshots {
     turnMicros = (long) (stagger() * intervalMs * 1000 / INTERVAL_PER_TURNS);
     Schedule offered = new Schedule(intervalMs, start);
     long restartMs = Math.ceilDiv(intervalMs, RESTARTS_PER_OFFER);
-    Schedule restarts = new Schedule(restartMs, (long) (stagger() * restartMs), start);
+    Schedule restarts =
+        new Schedule(restartMs, (long) (stagger() * restartMs), RECEIPTS_PER_RESTART, start);
     return ledger -> {
       Checkpoint now = ledger.checkpoint();
       long previousTimeMs = offered.lastTimeMs();

@@ -40,6 +40,14 @@ class ScheduleTest {
     }
   }
 
+  @Test
+  void underAHeavyLoadRestartPointsGoByReceipts() {
+    Schedule restarts = new Schedule(10_000, 0, 10_000, at(0, 0, 0));
+
+    assertThat(LongStream.range(1, 50).filter(h -> restarts.test(at(h, 70 * h, 700 * h))))
+        .containsExactly(15L, 30L, 45L);
+  }
+
   private static List<Long> picks(List<Checkpoint> checkpoints) {
     Schedule schedule = new Schedule(INTERVAL_MS, checkpoints.getFirst());
     return checkpoints.stream().skip(1).filter(schedule).map(Checkpoint::height).toList();
