@@ -98,8 +98,12 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   /**
    * Reads what {@link #encode} wrote. Hashing those bytes costs far less than making them again.
    */
-  public EncodedReceipts(byte[] encoded) {
-    Decoder in = new Decoder(encoded);
+  public static EncodedReceipts fromBytes(byte[] encoded) {
+    return Decoder.whole(encoded, in -> new EncodedReceipts(in, encoded));
+  }
+
+  /** The same from a decoder, which was given all of {@code encoded}. */
+  public EncodedReceipts(Decoder in, byte[] encoded) {
     Receipt[] read = new Receipt[in.count(in.remaining() / Hash.BYTES)];
     this.receipts = Arrays.asList(read);
     this.runs = runsFor(read.length);
@@ -118,7 +122,6 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
       run.bytes = Arrays.copyOfRange(encoded, start, in.position());
       runs[number] = run;
     }
-    in.finish();
   }
 
   /** Encodes them, unless they have been. */

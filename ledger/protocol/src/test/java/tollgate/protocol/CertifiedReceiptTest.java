@@ -130,7 +130,7 @@ class CertifiedReceiptTest {
     }
     byte[] stored = new Encoder().list(all, Receipt::encode).toArray();
     for (EncodedReceipts whole :
-        List.of(new EncodedReceipts(all, Workers.NONE), new EncodedReceipts(stored))) {
+        List.of(new EncodedReceipts(all, Workers.NONE), EncodedReceipts.fromBytes(stored))) {
       EncodedReceipts flat = whole.withoutObjects();
       List<Map.Entry<Hash, Integer>> shown = new ArrayList<>();
       flat.forEachKey((key, index) -> shown.add(Map.entry(key, index)));
@@ -147,7 +147,7 @@ class CertifiedReceiptTest {
     for (int count : new int[] {0, 1, 32, 33, 100}) {
       List<Receipt> kept = new EncodedReceipts(receipts(count), Workers.NONE);
       byte[] stored = new Encoder().list(kept, Receipt::encode).toArray();
-      EncodedReceipts read = new EncodedReceipts(stored);
+      EncodedReceipts read = EncodedReceipts.fromBytes(stored);
       assertThat(read).isEqualTo(kept);
       assertThat(EncodedReceipts.encode(read, new Encoder()).toArray()).isEqualTo(stored);
       assertThat(read.sizes())

@@ -663,7 +663,7 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.setOwed(epoch.owed.sought(), certifier.highestKnown());
     keeper.backfill.setPaused(!progress.isLevel(executor.executedHeight()));
     keeper.backfill.setPressed(executor.waitedMicros() > Progress.LEVEL_MICROS);
-    keeper.backfill.tick(/* mayAsk= */ keepsUp, /* mayHurry= */ lane.isEasy());
+    keeper.backfill.tick(/* mayAsk= */ keepsUp);
     epoch.tick();
     lasting.clearing().tick();
     readiness.tick(

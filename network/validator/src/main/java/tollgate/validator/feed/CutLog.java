@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
@@ -44,7 +45,9 @@ final class CutLog {
   private final NavigableSet<Long> firstHeights = new TreeSet<>();
   private final DamagedFiles damaged;
   private final Writer top = new Writer();
-  private final Writer filling = new Writer();
+
+  /** One for each stretch of a gap that is being filled, the last used last. */
+  private final List<Writer> filling = new ArrayList<>();
 
   /** By their lowest heights: also those below the floor, since that may sink. */
   private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
@@ -88,7 +91,7 @@ final class CutLog {
   /** Durably adds those of the cuts that lie in gaps, since their source may then be wiped. */
   void fill(Chunk chunk) {
     take(chunk);
-    filling.sync();
+    filling.stream().filter(it -> it.endHeight() == chunk.endHeight()).forEach(Writer::sync);
   }
 
   /** Returns whether all of the cuts lay in gaps. */
@@ -98,13 +101,13 @@ final class CutLog {
       Map.Entry<Long, Gap> below = gaps.floorEntry(height);
       if (below != null && height <= below.getValue().toHeight()) {
         Gap gap = below.getValue();
-        filling.moveTo(height);
-        filling.add(chunk.at(height).orElseThrow());
+        Writer writer = writerAt(height);
+        writer.add(chunk.at(height).orElseThrow());
         taken++;
         gaps.remove(gap.fromHeight());
         keepGap(gap.fromHeight(), height - 1);
         if (!keepGap(height + 1, gap.toHeight())) {
-          filling.seal();
+          sealFilling(writer::equals);
           LOG.log(
               INFO,
               "filled the cuts that were missing up to height "
@@ -114,6 +117,27 @@ final class CutLog {
       }
     }
     return taken == chunk.cuts().size();
+  }
+
+  private Writer writerAt(long height) {
+    Writer writer =
+        filling.stream().filter(it -> it.endHeight() == height).findFirst().orElseGet(Writer::new);
+    writer.moveTo(height);
+    filling.remove(writer);
+    filling.add(writer);
+    if (filling.size() > 2 * GapFiller.PAGES_MAX) {
+      filling.removeFirst().seal();
+    }
+    return writer;
+  }
+
+  private void sealFilling(Predicate<Writer> which) {
+    filling.stream().filter(which).forEach(Writer::seal);
+    filling.removeIf(which);
+  }
+
+  private Stream<Writer> writers() {
+    return Stream.concat(Stream.of(top), filling.stream());
   }
 
   Lacks lacks() {
@@ -157,7 +181,7 @@ final class CutLog {
         this::rescue,
         () -> {
           top.sync();
-          filling.seal();
+          sealFilling(_ -> true);
         });
   }
 
@@ -185,8 +209,7 @@ final class CutLog {
   }
 
   void sync() {
-    top.sync();
-    filling.sync();
+    writers().forEach(Writer::sync);
   }
 
   /** See {@link tollgate.consensus.Ordering#readCuts}. */
@@ -196,9 +219,9 @@ final class CutLog {
         fromHeight,
         toHeight,
         height ->
-            top.unwritten
-                .at(height)
-                .or(() -> filling.unwritten.at(height))
+            writers()
+                .flatMap(it -> it.unwritten.at(height).stream())
+                .findFirst()
                 .or(() -> lastRead.at(height))
                 .or(() -> load(height)));
   }
@@ -225,7 +248,7 @@ final class CutLog {
   void dropOldest() {
     open();
     damaged.deleteAll();
-    filling.seal();
+    sealFilling(_ -> true);
     if (firstHeights.size() == 1) {
       top.seal();
     }
@@ -241,9 +264,7 @@ final class CutLog {
     long floor = Math.max(1, height);
     finds += floor < floorHeight ? 1 : 0;
     floorHeight = floor;
-    if (filling.file != null && filling.endHeight() <= height) {
-      filling.seal();
-    }
+    sealFilling(it -> it.endHeight() <= height);
     while (firstHeights.size() > 1
         && Objects.requireNonNull(firstHeights.higher(firstHeights.first())) <= height) {
       deleteOldest();
@@ -315,7 +336,7 @@ final class CutLog {
   /** Gives nothing if the file shows damage. */
   private <T> Optional<T> inFile(long first, Function<CutFile, Optional<T>> read) {
     try {
-      for (Writer writer : List.of(top, filling)) {
+      for (Writer writer : writers().toList()) {
         if (writer.file != null && writer.file.firstHeight() == first) {
           return read.apply(writer.file);
         }
@@ -332,7 +353,7 @@ final class CutLog {
 
   private void turnIntoGap(long first) {
     top.seal();
-    filling.seal();
+    sealFilling(_ -> true);
     setAside(CutFile.NAMES.of(first));
     firstHeights.remove(first);
     // What the survey has yet to reach is left to it.

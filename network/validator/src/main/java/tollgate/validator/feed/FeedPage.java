@@ -85,6 +85,11 @@ public record FeedPage(
     return keptFromHeight > 0;
   }
 
+  /** For one who wants only the cuts, and so need not check that certificate. */
+  FeedPage withoutNewest() {
+    return new FeedPage(fromHeight, cuts, proof, handover, Optional.empty(), keptFromHeight);
+  }
+
   long toHeight() {
     return fromHeight + cuts.size() - 1;
   }

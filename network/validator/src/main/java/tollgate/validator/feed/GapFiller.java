@@ -4,9 +4,15 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
@@ -15,9 +21,12 @@ import tollgate.protocol.Keeping;
 import tollgate.validator.history.Gap;
 
 /**
- * Fetches the cuts that a node's log lacks, a page at a time. A page proves itself to the committee
- * of its height, so it needs no ledger. Each source is asked for every gap from the bottom up,
- * rests, and is asked again for as long as there is one.
+ * Fetches the cuts that a node's log lacks. A page proves itself to the committee of its height, so
+ * it needs no ledger. Each source is asked for every gap from the bottom up, rests, and is asked
+ * again for as long as there is one.
+ *
+ * <p>While pages come full, other sources are asked <i>ahead</i>, each for a stretch of its own, so
+ * that a round trip is not paid for each page. Nothing is concluded from what they lack.
  */
 final class GapFiller {
   private static final System.Logger LOG = System.getLogger(GapFiller.class.getName());
@@ -28,15 +37,15 @@ final class GapFiller {
   /** Only an archive soon goes back to one that has denied all. */
   private static final long DENIER_REST_MICROS = 600_000_000;
 
-  /** On a busy node, a page is followed by a rest so many times as long as it took to take in. */
-  private static final int SPARING_REST_TIMES = 19;
+  /** On their way at once, each from a source of its own. */
+  static final int PAGES_MAX = 16;
 
   private static final long REMIND_MICROS = 2_000_000;
 
   /** A source that is slower than this gives the next one a turn. */
   private static final long PROMPT_MICROS = 2_000_000;
 
-  private record Asked(int source, Gap wanted, long atMicros) {}
+  private record Asked(int source, Gap wanted, long atMicros, boolean isAhead) {}
 
   private final Host host;
   private final Loop loop;
@@ -53,13 +62,17 @@ final class GapFiller {
   private final long[] askedBelow;
 
   private final long[] restedMicros;
+  private final long[] restedAheadMicros;
+
+  // By source: the pages that are on their way, and those that are being checked and stored.
+  private final Map<Integer, Asked> awaited = new TreeMap<>();
+  private final Map<Integer, Asked> inHand = new TreeMap<>();
   private Holders holders;
   private long finds;
-  private @Nullable Asked asked;
+  private int pages = 1;
   private int turn;
   private long lookMicros = Long.MIN_VALUE;
   private long remindMicros = Long.MIN_VALUE;
-  private boolean isBusy;
   private long tickMicros;
 
   /** A clock that stands while no one may be asked, since silence then says nothing. */
@@ -86,19 +99,22 @@ final class GapFiller {
     this.askedBelow = new long[sources.count()];
     this.restedMicros = new long[sources.count()];
     Arrays.fill(restedMicros, Long.MIN_VALUE);
+    this.restedAheadMicros = restedMicros.clone();
   }
 
   void tick() {
     long now = loop.nowMicros();
     askingMicros += kept.pace() == Pace.NOT_NOW ? 0 : now - tickMicros;
     tickMicros = now;
-    if (asked != null
-        && (now - asked.atMicros() > Feed.SILENCE_MICROS
-            || !host.network().isLinked(asked.source()))) {
-      rest(asked.source(), REST_MICROS);
-      asked = null;
+    for (Asked asked : List.copyOf(awaited.values())) {
+      if (now - asked.atMicros() > Feed.SILENCE_MICROS
+          || !host.network().isLinked(asked.source())) {
+        rest(asked.source(), REST_MICROS);
+        awaited.remove(asked.source());
+        pages = Math.max(1, pages / 2);
+      }
     }
-    if (asked == null && !isBusy && now >= lookMicros) {
+    if (now >= lookMicros) {
       goOn();
     }
     if (kept.keepsAll() && now >= remindMicros) {
@@ -113,47 +129,92 @@ final class GapFiller {
 
   /** Returns whether the page was asked for here. */
   boolean take(int source, FeedPage page) {
-    Asked request = asked;
-    if (request == null
-        || request.source() != source
-        || request.wanted().fromHeight() != page.fromHeight()) {
+    Asked request = awaited.get(source);
+    if (request == null || request.wanted().fromHeight() != page.fromHeight()) {
       return false;
     }
-    asked = null;
-    holders.onAnswer(source, !page.cuts().isEmpty());
+    awaited.remove(source);
     boolean isServing = page.isFull() && loop.nowMicros() - request.atMicros() < PROMPT_MICROS;
-    turn = isServing ? source : source + 1;
+    pages = Math.clamp(pages + (isServing ? 1 : -1), 1, PAGES_MAX);
+    if (!isServing) {
+      restedAheadMicros[source] = loop.nowMicros() + REST_MICROS;
+    }
+    if (request.isAhead() && (page.isGone() || page.cuts().isEmpty())) {
+      return true;
+    }
+    holders.onAnswer(source, !page.cuts().isEmpty());
+    turn = request.isAhead() ? turn : isServing ? source : source + 1;
     if (page.isGone()) {
       boolean hasLead = page.keptFromHeight() > page.fromHeight();
       askedBelow[source] = hasLead ? page.keptFromHeight() : request.wanted().toHeight() + 1;
     } else if (!page.cuts().isEmpty()) {
-      isBusy = true;
-      long begunMicros = loop.nowMicros();
-      loop.<Runnable>work(Loop.Worker.CHECK, () -> check(source, page, begunMicros), Runnable::run);
+      inHand.put(source, request);
+      loop.<Runnable>work(Loop.Worker.BULK, () -> check(source, page), Runnable::run);
     }
     return true;
   }
 
-  private Runnable check(int source, FeedPage page, long begunMicros) {
+  private Runnable check(int source, FeedPage page) {
     try {
-      CheckedPage.of(page, committee.at(page.fromHeight()));
+      CheckedPage.of(page.withoutNewest(), committee.at(page.fromHeight()));
       // By way of this epoch's loop, which may have ended by then.
-      return () -> kept.fill(page, () -> loop.after(restAfter(begunMicros), this::goOn));
+      return () -> kept.fill(page, () -> loop.after(0, () -> onStored(source)));
     } catch (MalformedException lie) {
       return () -> {
-        isBusy = false;
+        inHand.remove(source);
         holders.onLie(source);
         onLie.accept(source, lie);
       };
     }
   }
 
-  private long restAfter(long begunMicros) {
-    return kept.pace() == Pace.FREELY ? 0 : SPARING_REST_TIMES * (loop.nowMicros() - begunMicros);
+  private void onStored(int source) {
+    inHand.remove(source);
+    goOn();
+  }
+
+  private Stream<Asked> underWay() {
+    return Stream.concat(awaited.values().stream(), inHand.values().stream());
   }
 
   private void goOn() {
-    isBusy = false;
+    if (underWay().allMatch(Asked::isAhead)) {
+      askFromTheBottom();
+    }
+    while (awaited.size() + inHand.size() < pages && kept.pace() != Pace.NOT_NOW) {
+      Optional<Integer> source = nextSource(it -> restedAheadMicros[it] <= loop.nowMicros());
+      Optional<Gap> stretch = stretchAhead();
+      if (source.isEmpty() || stretch.isEmpty()) {
+        break;
+      }
+      send(new Asked(source.get(), stretch.get(), loop.nowMicros(), /* isAhead= */ true));
+    }
+  }
+
+  /** A higher gap that no one is asked for, or else the upper half of the longest stretch. */
+  private Optional<Gap> stretchAhead() {
+    NavigableSet<Long> begun =
+        new TreeSet<>(underWay().map(it -> it.wanted().fromHeight()).toList());
+    kept.gaps().stream().findFirst().ifPresent(lowest -> begun.add(lowest.fromHeight()));
+    Gap longest = null;
+    for (Gap gap : kept.gaps()) {
+      if (!begun.contains(gap.fromHeight())) {
+        return Optional.of(gap);
+      }
+      long to = gap.toHeight();
+      for (long from : begun.subSet(gap.fromHeight(), true, to, true).reversed()) {
+        long half = (to - from) / 2;
+        if (half
+            >= (longest == null ? FeedPage.CUTS_MAX : longest.toHeight() - longest.fromHeight())) {
+          longest = new Gap(to - half, to);
+        }
+        to = from - 1;
+      }
+    }
+    return Optional.ofNullable(longest);
+  }
+
+  private void askFromTheBottom() {
     lookMicros = loop.nowMicros() + LOOK_MICROS;
     if (finds != kept.finds()) {
       finds = kept.finds();
@@ -162,7 +223,7 @@ final class GapFiller {
       Arrays.setAll(restedMicros, it -> Math.min(restedMicros[it], loop.nowMicros() + REST_MICROS));
     }
     if (!kept.gaps().isEmpty() && kept.pace() != Pace.NOT_NOW) {
-      nextSource().ifPresent(this::ask);
+      nextSource(_ -> true).ifPresent(this::ask);
     }
     boolean isNew = kept.hasNewGap();
     Keeping keeping =
@@ -175,9 +236,10 @@ final class GapFiller {
     }
   }
 
-  private Optional<Integer> nextSource() {
+  private Optional<Integer> nextSource(IntPredicate suits) {
     return sources.honest().stream()
-        .filter(source -> restedMicros[source] <= loop.nowMicros())
+        .filter(source -> restedMicros[source] <= loop.nowMicros() && suits.test(source))
+        .filter(source -> !awaited.containsKey(source) && !inHand.containsKey(source))
         .min(Comparator.comparingInt(source -> Math.floorMod(source - turn, restedMicros.length)));
   }
 
@@ -191,9 +253,14 @@ final class GapFiller {
       return;
     }
     long from = Math.max(below, gap.fromHeight());
-    asked = new Asked(source, new Gap(from, gap.toHeight()), loop.nowMicros());
+    send(new Asked(source, new Gap(from, gap.toHeight()), loop.nowMicros(), /* isAhead= */ false));
+  }
+
+  private void send(Asked asked) {
+    awaited.put(asked.source(), asked);
+    long from = asked.wanted().fromHeight();
     long epoch = committee.at(from).domain().epoch();
-    host.network().send(source, new FeedRequest(epoch, from).toFrame());
+    host.network().send(asked.source(), new FeedRequest(epoch, from).toFrame());
   }
 
   private void rest(int source, long micros) {

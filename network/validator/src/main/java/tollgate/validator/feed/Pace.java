@@ -5,7 +5,7 @@ public enum Pace {
   /** It is behind, still fetches receipts, or has cuts waiting to run. */
   NOT_NOW,
 
-  /** It is busy, so each page is followed by a long rest. */
+  /** It is busy, so it fetches what it lacks, but does not read through what it has. */
   SPARINGLY,
 
   FREELY

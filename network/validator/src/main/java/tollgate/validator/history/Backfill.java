@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.host.Fetcher;
@@ -28,9 +29,9 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time,
- * while a {@link Prefetch} brings the next. A gap is given up once the {@link Denials} of its top
- * are complete, and no member or leaver shows a lower part of it. Even then it is asked for,
+ * Fills history's gaps from peers, newest first and each from its top, a few checked batches at a
+ * time, while a {@link Prefetch} brings the next. A gap is given up once the {@link Denials} of its
+ * top are complete, and no member or leaver shows a lower part of it. Even then it is asked for,
  * slowly, at the top and at heights inside.
  */
 public final class Backfill {
@@ -111,7 +112,6 @@ public final class Backfill {
   private int owedTries;
   private boolean mayTryOwed;
   private boolean mayAsk;
-  private boolean mayHurry;
   private boolean isPaused;
   private boolean isPressed;
   private long restUntilMicros = Long.MIN_VALUE;
@@ -164,13 +164,9 @@ public final class Backfill {
     return !history.span().isEmpty() && sought().isEmpty();
   }
 
-  /**
-   * Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. Unless
-   * {@code mayHurry}, it asks for one at a time, which leaves the core to cuts.
-   */
-  public void tick(boolean mayAsk, boolean mayHurry) {
+  /** Unless {@code mayAsk}, the batch on its way is the last until a later tick allows more. */
+  public void tick(boolean mayAsk) {
     this.mayAsk = mayAsk;
-    this.mayHurry = mayAsk && mayHurry;
     prefetch.tick();
     fetcher.advance(0, 0);
     askIfIdle();
@@ -315,16 +311,18 @@ public final class Backfill {
   private void askUnder(Span span) {
     Batch batch = new Batch(span.low() - 1, span.below(), Aim.TOP);
     if (!prefetch.awaits(batch.top())) {
-      Batch guess = new Batch(batch.top(), batch.wanted(), Aim.GUESS);
-      prefetch
-          .take(batch.top())
-          .ifPresentOrElse(
-              served ->
-                  store(
-                      guess,
-                      served.bytes()::array,
-                      () -> onFalse(served.server(), batch, served.bytes().array())),
-              () -> askInTurn(span, batch));
+      List<Prefetch.Served> served = prefetch.take(batch.top());
+      if (served.isEmpty()) {
+        askInTurn(span, batch);
+        return;
+      }
+      byte[] first = served.getFirst().bytes().array();
+      store(
+          new Batch(batch.top(), batch.wanted(), Aim.GUESS),
+          () -> first,
+          served.stream().skip(1).map(Prefetch.Served::bytes).toList(),
+          () -> onFalse(served.getFirst().server(), batch, first),
+          () -> {});
     }
   }
 
@@ -467,6 +465,7 @@ public final class Backfill {
     store(
         top < batch.top() ? new Batch(top, null, Aim.LEAD) : batch,
         bytes,
+        List.of(),
         onNone,
         () -> {
           testator = leaver;
@@ -475,16 +474,20 @@ public final class Backfill {
   }
 
   private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie) {
-    store(batch, bytes, onLie, () -> {});
+    store(batch, bytes, List.of(), onLie, () -> {});
   }
 
-  private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie, Runnable onTrue) {
+  /** If one of the {@code lower} batches is false, that shows once it is the first. */
+  private void store(
+      Batch batch, Supplier<byte[]> bytes, List<Bytes> lower, Runnable onLie, Runnable onTrue) {
     isBusy = true;
     Peers asked = peers;
     long begunMicros = loop.nowMicros();
     loop.work(
         Loop.Worker.BULK,
-        () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), asked.committee()),
+        () ->
+            CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), asked.committee())
+                .map(it -> it.with(lower, asked.committee())),
         whileAmong(
             asked,
             (Optional<CheckedBatch> checked) -> {
@@ -523,7 +526,7 @@ public final class Backfill {
   }
 
   private void prefetchUnder(long height, int bytesPerHeight) {
-    if (mayHurry && testator < 0 && timeoutMicros == TIMEOUT_MICROS) {
+    if (mayAsk && !isPressed && testator < 0 && timeoutMicros == TIMEOUT_MICROS) {
       history
           .coverage()
           .gapAt(height - 1)

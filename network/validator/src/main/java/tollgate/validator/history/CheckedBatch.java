@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
+import tollgate.protocol.Checkpoint;
 
 /**
  * What is true and needed in a peer's batch.
@@ -24,14 +26,40 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
    */
   static Optional<CheckedBatch> of(
       byte[] batch, long top, @Nullable Hash topHash, Committee committee) {
+    return of(batch, top, topHash, Long.MAX_VALUE, committee);
+  }
+
+  /** With what some more batches add below it, for as long as each is true and goes on. */
+  CheckedBatch with(List<Bytes> lower, Committee committee) {
+    List<CutRecord> all = new ArrayList<>(records);
+    for (int i = 0; i < lower.size() && !all.isEmpty(); i++) {
+      Checkpoint last = all.getLast().checkpoint();
+      long certified =
+          all.reversed().stream()
+              .filter(it -> it.votes() != null)
+              .mapToLong(CutRecord::height)
+              .findFirst()
+              .orElse(Long.MAX_VALUE);
+      Optional<CheckedBatch> next =
+          of(lower.get(i).array(), last.height() - 1, last.parent(), certified, committee);
+      if (next.isEmpty()) {
+        break;
+      }
+      all.addAll(next.get().records);
+    }
+    return new CheckedBatch(all, bytesPerHeight);
+  }
+
+  private static Optional<CheckedBatch> of(
+      byte[] batch, long top, @Nullable Hash topHash, long certifiedAbove, Committee committee) {
     List<CutRecord> records = new ArrayList<>();
     Hash wanted = topHash;
-    long lastCertified = Long.MAX_VALUE;
+    long lastCertified = certifiedAbove;
     int decoded = 0;
     try {
       Decoder in = new Decoder(batch).withItemsMax(Backfill.BATCH_ITEMS_MAX);
       for (; in.remaining() > 0; decoded++) {
-        CutRecord record = CutRecord.decode(in);
+        CutRecord record = CutRecord.decode(in, batch);
         boolean isDue = lastCertified - record.height() >= Backfill.HEIGHTS_PER_CERTIFICATE;
         Votes votes = isDue ? record.votes() : null;
         boolean isUnproven =

@@ -41,8 +41,9 @@ public record CutRecord(
         && receiptTree().root().equals(checkpoint.receiptsRoot());
   }
 
-  static CutRecord decode(Decoder in) {
-    return decodeHead(in).withReceipts(in.list(in.remaining(), Receipt::decode));
+  /** The decoder was given all of {@code bytes}. */
+  static CutRecord decode(Decoder in, byte[] bytes) {
+    return decodeHead(in).withReceipts(new EncodedReceipts(in, bytes));
   }
 
   Encoder encode(Encoder out) {

@@ -51,9 +51,7 @@ public final class HistoryServer {
     Lack lack = lackAt.apply(top);
     int hopsNow = hops.getAsInt();
     return attempting(
-        () ->
-            Optional.of(
-                shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack, hopsNow)));
+        () -> Optional.of(shelf.holds(top) ? slice(request) : denial(top, offset, lack, hopsNow)));
   }
 
   /** The same. */
@@ -76,12 +74,16 @@ public final class HistoryServer {
     return new Message.HistorySlice(top, offset, 0, new Denial(lack, hopsNow, under).toBytes());
   }
 
-  private Message slice(long top, int offset) {
+  private Message slice(Message.HistoryRequest request) {
+    long top = request.top();
+    int offset = request.offset();
+    int recordsMax =
+        request.heights() > 0 ? Math.min(request.heights(), BATCH_RECORDS_MAX) : BATCH_RECORDS_MAX;
     Encoder out = new Encoder(BUFFER_BYTES);
     for (long height = top;
-        shelf.holds(height) && top - height < BATCH_RECORDS_MAX && out.size() < BATCH_BYTES;
+        shelf.holds(height) && top - height < recordsMax && out.size() < BATCH_BYTES;
         height--) {
-      shelf.read(height, true).encode(out);
+      shelf.copy(height, out);
     }
     byte[] batch = out.toArray();
     int from = Math.min(offset, batch.length);

@@ -1,10 +1,13 @@
 package tollgate.validator.history;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.host.Fetcher;
 import tollgate.host.Loop;
@@ -12,13 +15,17 @@ import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
 /**
- * Keeps the next batches of a gap under way, so that a round trip is not paid for each. A server
- * decides where its batch ends, so their tops are guesses, which overlap a little. Nothing is
- * checked or concluded here: what a guess misses is asked for in the usual way.
+ * Keeps the next batches of a gap under way, so that a round trip is not paid for each. Each is for
+ * as many heights as are likely to fit. Nothing is checked or concluded here: what does not come is
+ * planned again, or asked for in the usual way.
  */
 final class Prefetch {
-  private static final int BATCHES_MAX = 8;
   private static final int BATCHES_EACH_MAX = 3;
+  private static final int BATCHES_MAX = BATCHES_EACH_MAX * Fetcher.SERVERS_IN_TURN;
+
+  /** So many are stored together, with one sync. */
+  private static final int TOGETHER_MAX = 8;
+
   private static final double STRIDE = 0.85;
 
   /** Slower answers mean that they queue on the way, where votes would wait behind them. */
@@ -27,11 +34,13 @@ final class Prefetch {
   /** Unchecked records, which may begin above the height that is needed. */
   record Served(int server, Bytes bytes) {}
 
+  /** It is empty while on its way. */
+  private record Planned(int heights, Optional<Served> served) {}
+
   private final Peers peers;
   private final Fetcher<Long> fetcher;
 
-  /** Empty while on its way. */
-  private final NavigableMap<Long, Optional<Served>> byTop = new TreeMap<>();
+  private final NavigableMap<Long, Planned> byTop = new TreeMap<>();
 
   private int batches = 2;
 
@@ -46,30 +55,48 @@ final class Prefetch {
         Math.min(HistoryServer.BATCH_RECORDS_MAX, HistoryServer.BATCH_BYTES / bytesPerHeight);
     long stride = Math.max(1, (long) (STRIDE * heights));
     byTop.headMap(gap.fromHeight()).clear();
+    byTop.entrySet().removeIf(it -> it.getKey() - it.getValue().heights >= gap.toHeight());
     long top = gap.toHeight();
-    while (byTop.size() < batches) {
-      top = byTop.isEmpty() ? top : Math.min(top, byTop.firstKey() - stride);
-      if (top < gap.fromHeight()) {
-        break;
+    for (int i = 0; i < batches && top >= gap.fromHeight(); i++) {
+      Map.Entry<Long, Planned> planned = plannedWith(top);
+      if (planned == null) {
+        long below = Objects.requireNonNullElse(byTop.lowerKey(top), gap.fromHeight() - 1);
+        planned =
+            Map.entry(top, new Planned((int) Math.min(stride, top - below), Optional.empty()));
+        byTop.put(top, planned.getValue());
       }
-      byTop.put(top, Optional.empty());
-      fetcher.want(top);
+      top = planned.getKey() - planned.getValue().heights;
+    }
+    while (byTop.size() > BATCHES_MAX) {
+      byTop.pollFirstEntry();
     }
     tick();
   }
 
-  /** Whether the batch that is likeliest to have a height is on its way. */
-  boolean awaits(long height) {
-    Map.Entry<Long, Optional<Served>> likeliest = byTop.ceilingEntry(height);
-    return likeliest != null && fetcher.isOwed(likeliest.getKey());
+  private Map.@Nullable Entry<Long, Planned> plannedWith(long height) {
+    Map.Entry<Long, Planned> above = byTop.ceilingEntry(height);
+    return above != null && above.getKey() - above.getValue().heights < height ? above : null;
   }
 
-  /** Gives that batch if it has come, and forgets it and all above it. */
-  Optional<Served> take(long height) {
-    var passed = byTop.tailMap(height, true);
-    Optional<Served> likeliest = passed.values().stream().findFirst().flatMap(it -> it);
-    passed.clear();
-    return likeliest;
+  /** Whether the batch for a height is on its way. */
+  boolean awaits(long height) {
+    Map.Entry<Long, Planned> planned = plannedWith(height);
+    return planned != null && fetcher.isOwed(planned.getKey());
+  }
+
+  /**
+   * Gives that batch if it has come, and some that have come right below it. It forgets the first,
+   * and all above it.
+   */
+  List<Served> take(long height) {
+    List<Served> taken = new ArrayList<>();
+    Map.Entry<Long, Planned> next = plannedWith(height);
+    while (next != null && next.getValue().served.isPresent() && taken.size() < TOGETHER_MAX) {
+      taken.add(next.getValue().served.get());
+      next = plannedWith(next.getKey() - next.getValue().heights);
+    }
+    byTop.tailMap(height, true).clear();
+    return taken;
   }
 
   void clear() {
@@ -83,7 +110,8 @@ final class Prefetch {
   /** Returns whether it was asked for here. */
   boolean onSlice(int peer, Message.HistorySlice slice) {
     long top = slice.top();
-    if (!byTop.containsKey(top) || !fetcher.isOwed(peer, top)) {
+    Planned planned = byTop.get(top);
+    if (planned == null || !fetcher.isOwed(peer, top)) {
       return false;
     }
     byte[] bytes = slice.bytes().array();
@@ -93,7 +121,7 @@ final class Prefetch {
       fetcher.rest(peer, Backfill.LACKER_REST_MICROS);
       byTop.remove(top);
     } else if (bytes.length == slice.length() && bytes.length <= HistoryServer.SLICE_BYTES_MAX) {
-      byTop.put(top, Optional.of(new Served(peer, slice.bytes())));
+      byTop.put(top, new Planned(planned.heights, Optional.of(new Served(peer, slice.bytes()))));
     } else {
       byTop.remove(top);
     }
@@ -103,7 +131,7 @@ final class Prefetch {
   void tick() {
     fetcher.wantOnly(
         byTop.entrySet().stream()
-            .filter(it -> it.getValue().isEmpty())
+            .filter(it -> it.getValue().served.isEmpty())
             .map(Map.Entry::getKey)
             .toList());
     fetcher.advance(BATCHES_MAX, BATCHES_EACH_MAX);
@@ -122,7 +150,13 @@ final class Prefetch {
 
     @Override
     public void ask(int server, List<Long> tops) {
-      tops.forEach(top -> peers.send(server, new Message.HistoryRequest(top, 0)));
+      // A follower cannot tell what its sources read.
+      boolean readsHeights =
+          peers.isMember() && peers.answers(server, Message.HistoryRequest.KIND_FOR_HEIGHTS);
+      for (long top : tops) {
+        int heights = readsHeights ? Objects.requireNonNull(byTop.get(top)).heights : 0;
+        peers.send(server, new Message.HistoryRequest(top, 0, heights));
+      }
     }
 
     @Override

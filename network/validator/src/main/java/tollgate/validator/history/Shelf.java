@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
@@ -149,6 +150,11 @@ final class Shelf {
   /** Reads a height that the shelf {@link #holds}. */
   CutRecord read(long height, boolean withReceipts) {
     return read(volumeAt(height), volume -> volume.read(height, withReceipts));
+  }
+
+  /** See {@link Volume#copy}. */
+  void copy(long height, Encoder out) {
+    Encoder _ = read(volumeAt(height), volume -> volume.copy(height, out));
   }
 
   long sizeOf(long height) {

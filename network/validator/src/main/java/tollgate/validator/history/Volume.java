@@ -105,15 +105,19 @@ final class Volume {
   static CutRecord recordAt(FramedFile file, long offset) {
     byte[] head = file.read(offset);
     CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
-    byte[] receipts = file.read(after(offset, head));
-    if (Groups.areIn(receipts)) {
-      return record.withReceipts(new EncodedReceipts(Groups.listIn(record, receipts)));
+    byte[] frame = file.read(after(offset, head));
+    return record.withReceipts(EncodedReceipts.fromBytes(listIn(record, frame)));
+  }
+
+  /** The receipts of a frame, as an encoded list. */
+  private static byte[] listIn(CutRecord head, byte[] frame) {
+    if (Groups.areIn(frame)) {
+      return Groups.listIn(head, frame);
     }
     boolean isPacked =
-        receipts.length > PACKED.length
-            && Arrays.equals(receipts, 0, PACKED.length, PACKED, 0, PACKED.length);
-    return record.withReceipts(
-        new EncodedReceipts(isPacked ? Deflation.unpack(receipts, PACKED.length) : receipts));
+        frame.length > PACKED.length
+            && Arrays.equals(frame, 0, PACKED.length, PACKED, 0, PACKED.length);
+    return isPacked ? Deflation.unpack(frame, PACKED.length) : frame;
   }
 
   static Volume openSealed(Disk disk, long serial, Recent<Long, int[]> bucketOffsets) {
@@ -219,6 +223,16 @@ final class Volume {
   /** A height's record, with its receipts or with none. */
   CutRecord read(long height, boolean withReceipts) {
     return at(height, (file, offset, head) -> withReceipts ? recordAt(file, offset) : head);
+  }
+
+  /** Writes a height's record as {@link CutRecord#encode} does, without decoding a receipt. */
+  Encoder copy(long height, Encoder out) {
+    return at(
+        height,
+        (file, offset, head) -> {
+          byte[] receipts = listIn(head, file.read(file.endOf(offset)));
+          return head.encodeHead(out).raw(receipts);
+        });
   }
 
   /** About how much a height's record takes, without reading its receipts. */

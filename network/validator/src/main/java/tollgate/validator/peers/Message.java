@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 14;
+  int LAST_KIND = FIRST_KIND + 15;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -55,8 +55,18 @@ public sealed interface Message {
   /** The bytes are empty if the sender cannot serve them. */
   record Piece(long height, int piece, Bytes bytes) implements Message {}
 
-  /** Asks for a batch of records from {@code top} down, skipping the bytes already received. */
-  record HistoryRequest(long top, int offset) implements Message {}
+  /**
+   * Asks for a batch of records from {@code top} down, skipping the bytes already received.
+   *
+   * @param heights the most that are wanted, which 0.8.0 does not read; or 0
+   */
+  record HistoryRequest(long top, int offset, int heights) implements Message {
+    public static final int KIND_FOR_HEIGHTS = FIRST_KIND + 15;
+
+    public HistoryRequest(long top, int offset) {
+      this(top, offset, 0);
+    }
+  }
 
   /** Part of a batch. With a {@code length} of 0 the sender lacks {@code top}, and says why. */
   record HistorySlice(long top, int offset, int length, Bytes bytes) implements Message {}
@@ -105,7 +115,10 @@ public sealed interface Message {
                   : start(takesKeys ? 8 : 7).nat(height).nat(piece).nat(since);
           case Piece(var height, var piece, var bytes) ->
               start(2).nat(height).nat(piece).bytes(bytes.array());
-          case HistoryRequest(var top, var offset) -> start(3).nat(top).nat(offset);
+          case HistoryRequest(var top, var offset, var heights) ->
+              heights == 0
+                  ? start(3).nat(top).nat(offset)
+                  : start(15).nat(top).nat(offset).nat(heights);
           case HistorySlice(var top, var offset, var length, var bytes) ->
               start(4).nat(top).nat(offset).nat(length).bytes(bytes.array());
           case CertificateRequest(var height) -> start(5).nat(height);
@@ -139,6 +152,7 @@ public sealed interface Message {
       case 12 -> new ChangesRequest(in.nat(), in.nat(), small(in));
       case 13 -> new ChangesSlice(new ChangesRequest(in.nat(), in.nat(), small(in)), bytes(in));
       case 14 -> new Trailing();
+      case 15 -> new HistoryRequest(in.nat(), small(in), small(in));
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

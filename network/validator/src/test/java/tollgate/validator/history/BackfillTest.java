@@ -565,6 +565,48 @@ class BackfillTest {
     assertThat(histories.getFirst().coverage().isWhole()).isTrue();
   }
 
+  /** Each is as large as 700 receipts, and the network makes 14 of those a second. */
+  @Test
+  void heightsOfAFullLoadComeFromAfarFourTimesAsFastAsTheyAreMadeAndOnlyOnce() {
+    int heights = 168;
+    int bytesEach = 280 << 10;
+    Effects large =
+        new Effects(List.of("x".repeat(bytesEach)), List.of(), List.of(), List.of(), List.of());
+    for (int height = 100; height < 100 + heights; height++) {
+      Hash id = Records.id(height, 0);
+      records.add(List.of(Records.receipt(id, Receipt.Status.EXECUTED, height, large)));
+    }
+    joinAll(records, 99 + heights, 0);
+    long[] sentBytes = {0};
+    links.setConditions(
+        (_, _, frame) -> {
+          sentBytes[0] += frame.length;
+          return 50_000;
+        });
+    loops.getFirst().setJobMicros(_ -> 10_000);
+
+    runUntilDone(heights / 14 / 4);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+    assertThat(sentBytes[0]).isLessThan(11L * heights * bytesEach / 10);
+  }
+
+  @Test
+  void aFalseBatchBelowATrueOneIsLeftOutWithAllBelowIt() {
+    List<Bytes> thirds = new ArrayList<>();
+    for (int top = 89; top > 0; top -= 30) {
+      Encoder out = new Encoder();
+      records.all.subList(top - 29, top + 1).reversed().forEach(record -> record.encode(out));
+      thirds.add(Bytes.wrap(out.toArray()));
+    }
+    Hash top = records.all.get(89).checkpoint().hash();
+    CheckedBatch first =
+        CheckedBatch.of(thirds.getFirst().array(), 89, top, Records.COMMITTEE).orElseThrow();
+    assertThat(first.with(thirds.subList(1, 3), Records.COMMITTEE).records()).hasSize(90);
+
+    thirds.get(1).array()[40] ^= 1;
+    assertThat(first.with(thirds.subList(1, 3), Records.COMMITTEE).records()).hasSize(30);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 10})
   void aGapIsFilledOverTheSlowestLinks(int journeySeconds) {
@@ -608,8 +650,8 @@ class BackfillTest {
   void nothingMoreIsAskedForWhileItIsPutOff() {
     joinAll(Records.upTo(2_000), 2_000, 0);
     world.runFor(5_000_000);
-    backfills.getFirst().tick(true, true);
-    backfills.getFirst().tick(false, true);
+    backfills.getFirst().tick(true);
+    backfills.getFirst().tick(false);
 
     world.runFor(5_000_000);
     assertThat(histories.getFirst().span().low())
@@ -736,7 +778,7 @@ class BackfillTest {
   private void tick() {
     world.runFor(100_000);
     histories.getFirst().tick(true);
-    backfills.getFirst().tick(true, true);
+    backfills.getFirst().tick(true);
   }
 
   /** Has a member answer each request with one record, just before the request would time out. */

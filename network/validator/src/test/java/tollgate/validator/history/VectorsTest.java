@@ -50,6 +50,7 @@ class VectorsTest {
             new Message.PieceRequest(1200, 3, 600, true),
             new Message.Piece(1200, 3, some),
             new Message.HistoryRequest(900, 5),
+            new Message.HistoryRequest(900, 5, 2),
             new Message.HistorySlice(900, 5, 8, some),
             new Message.CertificateRequest(64),
             new Message.CertificateReply(records.get(3).votes()))) {

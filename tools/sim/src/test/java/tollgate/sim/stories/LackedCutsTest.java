@@ -122,10 +122,13 @@ final class LackedCutsTest {
     assertThat(filesOf(damaged, "damaged-")).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBusyValidatorRestsBetweenPages(boolean isBusy) {
+  /** A page takes 100 ms to come, so several must be on their way at once. */
+  @Test
+  void aBusyNewDiskIsReadySoonAfterItServes() {
     begin(4_000);
+    rig.payMicros = SECOND / 40;
+    rig.world.runFor(30 * SECOND);
+    ids = rig.saved.keySet().stream().filter(id -> id.w1() % 16 == 0).toList();
     List<Long> pageMicros = new ArrayList<>();
     lie(
         page -> {
@@ -135,19 +138,17 @@ final class LackedCutsTest {
     Machine wiped = rig.at(3);
     wiped.wipe(0);
     wiped.start();
-    rig.payMicros = SECOND / 40;
     wiped
         .loop()
         .setJobMicros(
-            by ->
-                by == Loop.Worker.BULK
-                    ? 20_000
-                    : by == Loop.Worker.EXECUTE && isBusy ? 30_000 : 100);
+            by -> by == Loop.Worker.BULK ? 5_000 : by == Loop.Worker.EXECUTE ? 30_000 : 100);
     rig.await("it is ready", () -> told(wiped) == Phase.READY);
 
     assertHasAll(wiped);
-    long lastGapMicros = pageMicros.getLast() - pageMicros.get(pageMicros.size() - 2);
-    assertThat(lastGapMicros > 19 * 20_000).as("%s", pageMicros).isEqualTo(isBusy);
+    assertThat(pageMicros).hasSizeGreaterThan(15);
+    assertThat((pageMicros.getLast() - pageMicros.getFirst()) / pageMicros.size())
+        .as("%s", pageMicros)
+        .isLessThan(100_000);
   }
 
   static List<Object> findingsAt(EpochRig rig, Machine machine, List<Hash> ids) {
