@@ -22,8 +22,8 @@ import tollgate.validator.snapshot.Snapshot;
  * landing is on the disk, and our newest saved state is always followed by an unbroken run of cuts.
  */
 final class Leaping implements Leaper.Patient {
-  /** A change of 50 bytes can have a page of 4 KB copied, and this allows a third of the cache. */
-  private static final int CACHE_BYTES_PER_CHANGED_BYTE = 256;
+  /** Three leaps may be in hand, one of them decoded, and this gives them a third of the cache. */
+  private static final int CACHE_BYTES_PER_CHANGED_BYTE = 16;
 
   private final Epoch epoch;
   private final Epoch.Lasting lasting;

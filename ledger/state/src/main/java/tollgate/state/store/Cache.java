@@ -97,6 +97,28 @@ final class Cache extends Sweep {
     parent.expect(index, storage.log());
   }
 
+  /**
+   * For so many changes under a view, which keeps each node that they replace, unless that is
+   * saved. Those nodes may take half of the cache's size beyond it, or else all are saved first.
+   */
+  void makeRoomToCopy(Branch root, int changes) {
+    long keptBytes = Math.min(unsavedBytes(root), (long) changes * Page.WEIGHT_MAX);
+    if (keptBytes - storage.cacheBytes() / 2 > storage.cacheBytes() - bytes()) {
+      root.saveAll(storage.log());
+    }
+  }
+
+  private static long unsavedBytes(@Nullable Node node) {
+    if (node == null || node.isSaved()) {
+      return 0;
+    }
+    long total = node.heapBytes();
+    for (int i = 0; i < node.childCount(); i++) {
+      total += unsavedBytes(node.loaded(i));
+    }
+    return total;
+  }
+
   /** Evicts down to the limit. No hash may be stale. */
   void trim(Branch root) {
     shortcuts.fit(root, storage.cacheBytes());

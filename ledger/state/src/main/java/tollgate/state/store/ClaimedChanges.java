@@ -31,6 +31,10 @@ public final class ClaimedChanges {
     return new ClaimedChanges(bySection.stream().map(ClaimedChanges::lastOfEach).toList());
   }
 
+  int count() {
+    return bySection.stream().mapToInt(List::size).sum();
+  }
+
   /** The keys of the records of a kind that are put. */
   public List<Hash> keysPut(RecordKind kind) {
     List<Hash> keys = new ArrayList<>();

@@ -413,6 +413,7 @@ public final class Store {
   public boolean leap(ClaimedChanges claimed, Checkpoint to, Workers workers) {
     Invariant.check(tree.root().staleChildren == 0, "a leap is from committed state");
     Branch before = tree.root();
+    cache.makeRoomToCopy(before, claimed.count());
     Runnable release = tree.freeze();
     try {
       claimed.makeIn(tree, cache, to.height(), workers);
