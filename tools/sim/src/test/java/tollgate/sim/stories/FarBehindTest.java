@@ -20,7 +20,7 @@ import tollgate.validator.peers.Message;
 
 /** Which snapshot a returning validator spends its time on. */
 class FarBehindTest {
-  private Rig rig = new Rig(1).withLeaps(false);
+  private Rig rig;
   private long ownHeight;
 
   @BothWays
@@ -129,9 +129,9 @@ class FarBehindTest {
     assertThat(views).hasSizeGreaterThan(35);
   }
 
-  @Test
-  void anOldSnapshotIsKeptIfPeersDoNotServeTheirs() {
-    AtomicBoolean isServing = withholdPiecesFrom(1);
+  @BothWays
+  void anOldSnapshotIsKeptIfPeersDoNotServeTheirs(boolean leaps) {
+    AtomicBoolean isServing = withholdPiecesFrom(1, leaps);
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     rig.await("it tries to fetch", () -> rig.at(0).phase() == Phase.RESTORING);
     rig.await("it gives up", () -> rig.at(0).phase() == Phase.CATCHING_UP);
@@ -140,9 +140,9 @@ class FarBehindTest {
     rig.assertHasAllSaved(0);
   }
 
-  @Test
-  void itStaysOpenIfTheyWithholdEvenTheHead() {
-    AtomicBoolean isServing = withholdPiecesFrom(0);
+  @BothWays
+  void itStaysOpenIfTheyWithholdEvenTheHead(boolean leaps) {
+    AtomicBoolean isServing = withholdPiecesFrom(0, leaps);
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     assertThat(rig.world.runUntil(() -> rig.at(0).phase() == Phase.RESTORING, 30 * SECOND))
         .isFalse();
@@ -151,16 +151,22 @@ class FarBehindTest {
     rig.assertHasAllSaved(0);
   }
 
-  private AtomicBoolean withholdPiecesFrom(int firstPiece) {
+  /** And leaps, if it asks for any. */
+  private AtomicBoolean withholdPiecesFrom(int firstPiece, boolean leaps) {
+    rig = new Rig(1).withLeaps(leaps);
     stayAway(60);
     AtomicBoolean isServing = new AtomicBoolean();
     for (int member = 1; member < 4; member++) {
       rig.lie(
           member,
           said ->
-              said instanceof Message.Piece it && it.piece() >= firstPiece && !isServing.get()
-                  ? new Message.Piece(it.height(), it.piece(), Bytes.EMPTY)
-                  : said);
+              switch (said) {
+                case Message.Piece it when it.piece() >= firstPiece && !isServing.get() ->
+                    new Message.Piece(it.height(), it.piece(), Bytes.EMPTY);
+                case Message.RouteReply it when !isServing.get() ->
+                    new Message.RouteReply(it.afterHeight(), Bytes.EMPTY);
+                default -> said;
+              });
     }
     return isServing;
   }

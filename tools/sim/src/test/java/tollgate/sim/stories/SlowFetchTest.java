@@ -197,9 +197,9 @@ class SlowFetchTest {
   }
 
   /** A server that did all the work could turn slow once the others had let the snapshot go. */
-  @Test
-  void aSlowCoreStillAsksEveryServerInTurn() {
-    Rig rig = wipedOnASlowCore(/* leaps= */ false, 1, 200_000);
+  @BothWays
+  void aSlowCoreStillAsksEveryServerInTurn(boolean leaps) {
+    Rig rig = wipedOnASlowCore(leaps, 1, 200_000);
     rig.payFor(6);
     int[] served = new int[4];
     rig.members()
