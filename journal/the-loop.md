@@ -86,4 +86,4 @@ Mending both took four of eight seeds under the bound, from two. Four stayed at 
 
 ## Left
 
-A model tester read the riders, and found them safe. By its reading, a cut can now run and have its short sum before its finalization is made, and `Validator.onFinalization` does not look for waiting clients. So in a busy committee under 12, a short receipt may wait for the next cut or sum. That was not shown on a network, and is not mended.
+A model tester read the riders, and found them safe. By its reading, a cut can now run and have its short sum before its finalization is made, and `Validator.onFinalization` does not look for waiting clients. So in a busy committee under 12, a short receipt may wait for the next cut or sum. It was then [shown in the simulator, and mended](bugs/short-receipt-waits-for-the-next-cut.md).

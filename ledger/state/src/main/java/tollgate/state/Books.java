@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -171,6 +172,10 @@ record Books(
   @Override
   public boolean isDelayed(Hash id) {
     return delayed.contains(id) || queue.contains(id);
+  }
+
+  Set<Hash> delayedIds() {
+    return delayed.ids();
   }
 
   /** Whether it has had a first receipt, and has yet to begin. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -62,6 +63,10 @@ final class DelayedQueue {
 
   DelayedQueue(Store store) {
     this.store = store;
+  }
+
+  Set<Hash> ids() {
+    return Set.copyOf(queue.keySet());
   }
 
   boolean contains(Hash id) {

@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
@@ -17,6 +18,9 @@ public final class Glimpse {
   private final Rules rules;
   private final long wideFormulasFromMs;
 
+  /** They are few. Those in the queue count as judged. */
+  private final Set<Hash> delayed;
+
   /** Present if any address has owners. */
   private final Optional<SignerRoll> roll;
 
@@ -24,6 +28,7 @@ public final class Glimpse {
     this.commons = commons;
     this.rules = rules;
     this.wideFormulasFromMs = books.wideFormulasFromMs();
+    this.delayed = books.delayedIds();
     this.roll =
         Optional.of(books.signerRoll())
             .filter(it -> books.has(Signers.CAN_CHANGE) && it.follow(commons.store()));
@@ -55,11 +60,13 @@ public final class Glimpse {
   }
 
   /**
-   * Whether it is ordinary, has not been judged, takes no deposit, and is signed by those who may.
-   * It may still be one of the few that wait in the ledger.
+   * Whether it is ordinary, has been neither judged nor delayed, takes no deposit, and is signed by
+   * those who may. A later cut may have delayed it, which the door knows from having followed that
+   * cut.
    */
   public boolean isNew(Deployment deployment) {
     return isOrdinary(deployment.intent())
+        && !delayed.contains(deployment.id())
         && !commons.judged().mayContain(deployment.id(), deployment.window().untilMs())
         && (roll.isEmpty() || !roll.get().mayHaveAny(Parties.of(deployment.intent()).signers()));
   }

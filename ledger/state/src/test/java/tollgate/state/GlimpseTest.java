@@ -30,6 +30,17 @@ class GlimpseTest {
   }
 
   @Test
+  void oneThatWaitsInTheLedgerIsNotNew() {
+    long most = exchange.money(1) * 3 / 5;
+    CheckedCut.Entry second = exchange.transfer(1, 3, most);
+    exchange.cut(exchange.transfer(1, 2, most), second);
+    assertThat(exchange.ledger.isDelayed(second.authorized().id())).isTrue();
+
+    Glimpse glimpse = exchange.ledger.glimpse().orElseThrow();
+    assertThat(glimpse.isNew(second.authorized().deployment())).isFalse();
+  }
+
+  @Test
   void whileCutsRunAnotherThreadNeverTakesAJudgedOneForNewNorSeesTokensFromNowhere() {
     List<Deployment> judged = new CopyOnWriteArrayList<>();
     Hash payer = exchange.transfer(1, 2, 1).authorized().payer();

@@ -91,6 +91,7 @@ final class Epoch implements Feeder.Origin {
   final Leaping leaping;
   final OwedReceipts owed;
   final Spares spares;
+  final Stragglers stragglers;
   final ForkWatch forkWatch;
   final ForkEvidence evidence;
 
@@ -140,6 +141,7 @@ final class Epoch implements Feeder.Origin {
     leaping = new Leaping(this, lasting);
     leaper = new Leaper(host.loop(), peers, lasting.progress(), lasting.metrics(), leaping);
     spares = new Spares(host.loop(), peers);
+    stragglers = new Stragglers(host.loop(), peers);
     succession = new Succession(host, committee, post.handovers(), new Incumbent());
     lasting.cuts().onEpochBegun(post.handovers(), /* isFollower= */ post instanceof Post.Follower);
     role =

@@ -172,6 +172,7 @@ final class Keeper {
       case Message.ChangesRequest request -> leaps.serve(peers, peer, request);
       case Message.ChangesSlice slice -> epoch.leaper.onSlice(peer, slice);
       case Message.Trailing _ -> epoch.spares.onTrailing(peer);
+      case Message.Straggling word -> epoch.stragglers.onWord(peer, word);
       case Message.HistoryRequest request -> server.onRequest(peer, request);
       case Message.HistorySlice slice -> backfill.onSlice(peer, slice);
       case Message.CertificateRequest request -> server.onRequest(peer, request);

@@ -73,6 +73,7 @@ import tollgate.validator.leap.LeapServer;
 import tollgate.validator.leap.Progress;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.pace.Restraint;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
@@ -98,6 +99,7 @@ public final class Validator implements Network.Receiver {
   private final Door door;
   private final Freshness freshness;
   private final Progress progress;
+  private final Restraint restraint = new Restraint();
   private final Publisher publisher;
   private final Inquiries inquiries;
   private final Receipts receipts;
@@ -638,6 +640,7 @@ public final class Validator implements Network.Receiver {
     progress.tick(certifier.highestKnown(), executor.executedHeight());
     epoch.leaper.tick();
     epoch.spares.tick(readiness.isTooSlow());
+    heedStragglers();
     epoch.recovery.tick();
     reads.tick();
     epoch.succession.tick();
@@ -674,6 +677,13 @@ public final class Validator implements Network.Receiver {
             readiness.awaitsDisk()));
   }
 
+  private void heedStragglers() {
+    epoch.stragglers.tick(phase().whyClosed().isEmpty(), progress.isTrailing() || door.isLagging());
+    double excess = epoch.stragglers.excess();
+    restraint.adjust(excess, lane.newShedShare());
+    lane.onStragglers(excess);
+  }
+
   /** Whether it has left the committee, and cannot count on catching up. */
   private boolean isRetired() {
     return epoch.post instanceof Post.Follower own
@@ -695,7 +705,7 @@ public final class Validator implements Network.Receiver {
     if (!isFollower() && height > certifier.highestKnown()) {
       epoch.owed.owe(height);
     }
-    epoch.succession.onExecuted(cut);
+    signWhenDue(cut);
     if (cut.applied().hasCarriedWork()) {
       ordering().hurry();
     }
@@ -707,6 +717,24 @@ public final class Validator implements Network.Receiver {
     }
     certifier.onExecuted(cut);
     serveShort();
+  }
+
+  /** An epoch's last result speaks for those before it, and nothing is admitted after it. */
+  private void signWhenDue(Executed cut) {
+    Epoch its = epoch;
+    long waitMicros = restraint.waitMicros(cut.times().begunMicros(), host.loop().nowMicros());
+    if (waitMicros == 0 || cut.ending() != null || cut.height() <= certifier.highestKnown()) {
+      its.succession.onExecuted(cut);
+      return;
+    }
+    metrics.count(Count.RESULTS_HELD_MILLIS, waitMicros / 1000);
+    Runnable sign =
+        () -> {
+          if (its.equals(epoch) && !readiness.isHalted()) {
+            its.succession.onExecuted(cut);
+          }
+        };
+    host.loop().after(waitMicros, sign);
   }
 
   private void serveShort() {
@@ -816,6 +844,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onFinalization(Certificate certificate) {
       shortReceipts.onFinalization(certificate.votes());
+      serveShort();
     }
 
     @Override

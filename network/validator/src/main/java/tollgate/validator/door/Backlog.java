@@ -56,9 +56,11 @@ final class Backlog {
   private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
   private final DecayingSum ourShed = new DecayingSum(WAIT_MICROS);
+  private final DecayingSum ourNewShed = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
   private final DecayingSum sheddingMicros = new DecayingSum(Shares.MEMORY_MICROS);
   private long shedAtMicros;
+  private double stragglersExcess;
   private long pathMicros = WAIT_MICROS - QUEUE_MICROS;
 
   Backlog(Clock clock, int lanes) {
@@ -100,7 +102,8 @@ final class Backlog {
    *
    * <p>A network that is full but has no queue is still a fifth slower. That is worth the few
    * seconds in which it serves a burst whole. What an overload has left would fill it until their
-   * windows closed, so those get half as much.
+   * windows closed, so those get half as much. Nor may they fill it at the cost of slower members:
+   * while too many of those fall behind, retries get only their own part and an easy core's time.
    *
    * @param checking the cost of the retries that this door is checking. Other doors are taken to
    *     have as many, or all would let a crowd in before the first of it had entered
@@ -112,6 +115,9 @@ final class Backlog {
     }
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
     long micros = unheardMicros + unqueuedMicros();
+    if (!load.isEasy(0)) {
+      micros -= (long) (stragglersExcess * micros);
+    }
     return ourRetries.get(clock.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
             < load.doneIn(spell() == Spell.OVERLOAD ? micros / 2 : micros);
@@ -122,6 +128,20 @@ final class Backlog {
     sheddingMicros.add((long) (shedShare() * Math.min(now - shedAtMicros, WAIT_MICROS)), now);
     shedAtMicros = now;
     ourShed.add(cost, now);
+  }
+
+  /** What has just been shed was no retry. */
+  void onNewShed(long cost) {
+    ourNewShed.add(cost, clock.nowMicros());
+  }
+
+  double newShedShare() {
+    double shed = ourNewShed.get(clock.nowMicros());
+    return shed / (Cost.ORDINARY + shed + ourLastWait.get(clock.nowMicros()));
+  }
+
+  void onStragglers(double excess) {
+    stragglersExcess = excess;
   }
 
   private Spell spell() {

@@ -181,6 +181,11 @@ public final class Door {
     lag.onHeard(height, executor.executedHeight(), loop.nowMicros());
   }
 
+  /** Whether a quorum is well ahead of this validator. */
+  public boolean isLagging() {
+    return lag.isLong(executor.executedHeight(), loop.nowMicros());
+  }
+
   /** The checks that cost next to nothing. */
   private void screen(Submission submission, boolean hasDiskForAll) {
     Deployment deployment = submission.deployment();

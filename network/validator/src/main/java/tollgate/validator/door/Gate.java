@@ -139,6 +139,9 @@ final class Gate {
     if (!backlog.hasRoomFor(rank, goneMicros, ahead, /* mayBeFlood= */ graceMicros < 0)) {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
+        if (!isRetry(claim.id())) {
+          backlog.onNewShed(claim.cost());
+        }
         holdBackAsRetry(claim.id());
       } else if (graceMicros < 0) {
         welcomeMicros.set(welcomeMicros.open(claim.id()), 0, now() + RETURN_MICROS_MIN);

@@ -161,6 +161,16 @@ public final class Lane {
     gate.backlog.onRound(micros);
   }
 
+  /** The share of new deployments that has lately been turned away here for the backlog. */
+  public double newShedShare() {
+    return gate.backlog.newShedShare();
+  }
+
+  /** Takes from 0 while few members are being left behind, to 1 once too many are. */
+  public void onStragglers(double excess) {
+    gate.backlog.onStragglers(excess);
+  }
+
   public boolean hasBlockIn(Executed cut) {
     return cut.hasBlockOf(self);
   }

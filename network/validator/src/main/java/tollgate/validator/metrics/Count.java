@@ -30,6 +30,8 @@ public enum Count {
   DAMAGED_STATES("times that the state on disk did not read back"),
   SNAPSHOTS_FETCHED("snapshots fetched from peers"),
   SNAPSHOT_BYTES_FETCHED("the bytes of their chunks"),
+  RESULTS_HELD_MILLIS(
+      "the time for which results waited to be signed, so that slower validators could follow an overload"),
   LEAPS("times that this validator was behind, and applied certified changes in place of cuts"),
   LEAP_BYTES("the bytes of those changes"),
   LEAP_FETCH_MILLIS("the time that those changes took to come"),

@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 15;
+  int LAST_KIND = FIRST_KIND + 16;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -95,6 +95,11 @@ public sealed interface Message {
     public static final int KIND = FIRST_KIND + 14;
   }
 
+  /** Says whether a quorum is leaving the sender behind. */
+  record Straggling(boolean isSo) implements Message {
+    public static final int KIND = FIRST_KIND + 16;
+  }
+
   /** Whether a frame of this kind is a {@link PieceRequest} or a {@link ChangesRequest}. */
   static boolean asksForState(int kind) {
     return switch (kind - FIRST_KIND) {
@@ -130,6 +135,7 @@ public sealed interface Message {
           case ChangesSlice(ChangesRequest(var after, var to, var offset), var bytes) ->
               start(13).nat(after).nat(to).nat(offset).bytes(bytes.array());
           case Trailing _ -> start(14);
+          case Straggling(var isSo) -> start(16).bool(isSo);
         };
     return out.toArray();
   }
@@ -153,6 +159,7 @@ public sealed interface Message {
       case 13 -> new ChangesSlice(new ChangesRequest(in.nat(), in.nat(), small(in)), bytes(in));
       case 14 -> new Trailing();
       case 15 -> new HistoryRequest(in.nat(), small(in), small(in));
+      case 16 -> new Straggling(in.bool());
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

@@ -25,6 +25,7 @@ import tollgate.protocol.ReceiptForm;
 import tollgate.rules3.Rules3;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
+import tollgate.sim.world.Speed;
 import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
 import tollgate.validator.Phase;
@@ -56,6 +57,17 @@ class ShortReceiptsTest {
 
     assertBorneOut(rig, waits);
     assertThat(waits).filteredOn(Wait::wasShort).hasSizeGreaterThan(40);
+  }
+
+  /** In a busy committee with no relays, a cut runs before its finalization is verified. */
+  @Test
+  void itDoesSoWhenTheFinalizationComesLast() {
+    Rig rig = Rig.worldwide(1, 4);
+    rig.members().forEach(it -> rig.member(it).setSpeed(Speed.running(100)));
+    List<Wait> waits = pay(rig, 200, rig.members().boxed().toList());
+
+    assertBorneOut(rig, waits);
+    assertThat(waits).filteredOn(Wait::wasShort).hasSizeGreaterThan(199);
   }
 
   @ParameterizedTest

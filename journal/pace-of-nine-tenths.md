@@ -1,0 +1,51 @@
+# An overload goes at the pace of nine-tenths
+
+## The problem
+
+Offered twice 10,000 a second for 30 s, 72 of 300 validators were not ready, of the 99 that may be out. 69 still were 25 s after the load had fallen. [That run's](where-the-time-goes-in-0.9.0.md) samples, with each pair for the 201st and the 270th validator:
+
+| Seconds | Offered | Run, a second | Time spent running cuts | From a final cut until it has run, ms | Not ready |
+|---|---|---|---|---|---|
+| 110 to 115 | 10,000 | 10,016 | 63%; 80% | 59; 101 | 13 |
+| 125 to 130 | 20,000 | 11,737 | 97%; all | 1,545; 2,330 | 35 |
+| 145 to 150 | 20,000 | 12,139 | 92%; all | 702; 2,032 | 72 |
+| 165 to 170 | 10,000 | 13,087 | 89%; 99% | 215; 1,298 | 70 |
+
+**There were two causes.** A door frees room when a result is certified, and allows a queue. So in an overload the 201st validator always has a queue, and all who are slower fall behind: it would have gone on to 99. Those who trailed were nearly all among the third that took longest for a deployment before, and few had time stolen.
+And afterwards retries entered whenever the *quorum* had no queue, which held the network at 13,000 a second, and the same 70 out.
+
+Our first guess, that doors go by the median validator, was near but wrong: they go by certificates, and by no one's own speed.
+
+## The options
+
+| Way | Verdict |
+|---|---|
+| Always leave the quorum a fifth idle | Not built. Every network loses that, even one of even machines |
+| Each door goes by its own core | Not built. Clients fail over to the quickest doors |
+| Doors admit less while many trail | Not built. With no measure of what the quorum could do, liars could take the rate to nothing. A rate that is remembered from earlier is wrong after a cold start |
+| The leader makes smaller cuts | Not built. Voters, of 0.8.0 too, take that for shunning |
+| A slow member signs what a third have computed | [It weakens every receipt](bugs/needed-survivor-is-silent.md) |
+| **Validators sign their results as a slower machine would** | Chosen. Doors follow certificates already. The bound is each validator's own, and needs no estimate and no agreement |
+
+A member whose door has closed because it lags tells the others. Past a twentieth of the committee, and fully at a tenth, each adds up to a third to its time for a cut before it signs. `Restraint.java` has the bounds. Meanwhile retries get their own eighth, and more only from a core that is half idle.
+
+**It is tied to shedding on purpose.** On noisy hosts a fifth have trailed at a load that the quorum carried whole. Waiting for them would have turned users away, and liars could have done that to any network that is over three quarters full. So a validator adds at most half of the share of new deployments that its door is shedding already.
+
+## Measured
+
+In the simulator, with the spread of speeds of that run and clients that fail over. A load of 1 stands for its 10,000 a second. One seed each.
+
+| Validators | | Not ready in 28 s of twice the load | Carried at its end | In the 8 s after: not ready; median wait, ms |
+|---|---|---|---|---|
+| 20 | Before | 4, and rising | 1.36 | 5; 1,045 |
+| | Now | 1 | 1.03 | 1; 643 to 689 |
+| 40 | Before | 10, and rising | 1.35 | 9 |
+| | Now | 3 | 1.13 | 3 |
+
+One in each was too slow for the usual load, when the median wait was about 490. With 40 the load was so small that a door's least room held two seconds of it, so those waits say nothing.
+
+**What it costs.** An overload of uneven machines carries a sixth to a quarter less, and what it has shed is served later or expires.
+
+**A wrong turn.** The first build changed nothing in the simulator, which charges for a job after it has run. The time for a cut now ends when the loop hears of it, which is also when it could be signed.
+
+**Left.** A validator whose door has no clients sees no overload, and signs at once. A tenth had none in that run, which matters little. Where clients use under a third of the doors, an overload runs as it did.
