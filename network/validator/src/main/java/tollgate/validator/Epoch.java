@@ -316,7 +316,7 @@ final class Epoch implements Feeder.Origin {
           }
         };
     lastCuts = Optional.of(new LastCuts(host, committee, placeCount, places, take));
-    var others = new Colleagues(orderingLoop, host.network(), places, placeCount, peers.self());
+    var others = new Colleagues(orderingLoop, host.network(), places, peers.all());
     colleagues = Optional.of(others);
     Host timed = new Host(orderingLoop, host.network(), host.disk(), host.random());
     lasting.cuts().fillSkippedFrom(timed, others, committee);

@@ -1,21 +1,21 @@
 package tollgate.validator.feed;
 
 import java.util.BitSet;
+import java.util.List;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.validator.epoch.Challenge;
 
 /**
- * The other members, as sources that a voter asks in the way of a follower. They are numbered from
- * the seat after its own, so that not all ask the same one first.
+ * The other members, as sources that a voter asks in the way of a follower. Each voter has an order
+ * of its own, so that a region which returns together spreads its requests.
  *
  * <p>It asks at their APIs, where every release serves cuts, and pages delay no votes. A firewall
  * may bar that way, so a request that fails there goes over the peer link.
  */
 public final class Colleagues implements Network {
   private final Challenge.Places places;
-  private final int placeCount;
-  private final int self;
+  private final List<Integer> seats;
   private final BitSet unreached = new BitSet();
 
   /** Those who answered the last request over the link, and those who have yet to. */
@@ -26,16 +26,15 @@ public final class Colleagues implements Network {
   private final Network links;
   private Receiver receiver = (_, _) -> {};
 
-  public Colleagues(Loop loop, Network links, Challenge.Places places, int placeCount, int self) {
+  public Colleagues(Loop loop, Network links, Challenge.Places places, List<Integer> seats) {
     this.places = places;
-    this.placeCount = placeCount;
-    this.self = self;
+    this.seats = seats;
     this.loop = loop;
     this.links = links;
   }
 
   int count() {
-    return placeCount - 1;
+    return seats.size();
   }
 
   void deliverTo(Receiver taker) {
@@ -58,8 +57,8 @@ public final class Colleagues implements Network {
 
   /** Takes a page that came over a peer link. */
   public void onPage(int seat, byte[] frame) {
-    int source = Math.floorMod(seat - self - 1, placeCount);
-    if (awaitedOnLink.get(source)) {
+    int source = seats.indexOf(seat);
+    if (source >= 0 && awaitedOnLink.get(source)) {
       awaitedOnLink.clear(source);
       servingOnLink.set(source);
       receiver.onFrame(source, frame);
@@ -67,7 +66,7 @@ public final class Colleagues implements Network {
   }
 
   private int seatOf(int source) {
-    return (self + 1 + source) % placeCount;
+    return seats.get(source);
   }
 
   private void sendOnLink(int source, byte[] frame) {

@@ -147,6 +147,7 @@ final class GapFiller {
     if (page.isGone()) {
       boolean hasLead = page.keptFromHeight() > page.fromHeight();
       askedBelow[source] = hasLead ? page.keptFromHeight() : request.wanted().toHeight() + 1;
+      goOn();
     } else if (!page.cuts().isEmpty()) {
       inHand.put(source, request);
       loop.<Runnable>work(Loop.Worker.BULK, () -> check(source, page), Runnable::run);

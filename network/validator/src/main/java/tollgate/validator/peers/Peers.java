@@ -112,6 +112,11 @@ public final class Peers {
     return committee;
   }
 
+  /** A few of our own region first, and the rest at random. */
+  public List<Integer> all() {
+    return nearestFirst;
+  }
+
   /** The peers whose links seem up, a few of our own region first. */
   public List<Integer> linked() {
     return nearestFirst.stream().filter(host.network()::isLinked).toList();
