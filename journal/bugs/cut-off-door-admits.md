@@ -1,10 +1,10 @@
-# A deployment sent to a validator that has just been cut off waits past 2 s
+# In a large committee, a deployment sent to a validator that has just been cut off waits past 2 s
 
 - Ids: N29, K43
 - Status: open
 - Found by: a model developer, on real validators
-- Test: [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes
-- Exposed: clients of a region in the first second after it is cut off, or about 2.5 s among 300 validators
+- Test: [`BoundsUnderFaultsTest.soItIsInACommitteeOf200`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentAsTheLinksFail` passes
+- Exposed: clients of a region in the first moments after it is cut off, among about 200 validators or more
 - Meanwhile: use a client that sends a copy to another validator, as the Java and TypeScript ones do
 
 **How it showed.** Waits of up to 6.6 s on 300 validators, and a worst second's p99 of 2.1 s on 8.
@@ -31,4 +31,7 @@ One of 4 now admits nothing from 1 s on. Timeouts still stretch only from 1.2 s.
 And once a block has left, it may be final on the other side or lost. Only the client can go elsewhere. The promise of 2 s has always left out what is sent as a fault begins.
 While round trips are known to be over 300 ms, it is still 5 s.
 
-**Kept open,** since a model reader found that a fix is not ruled out. The argument shows that one round trip is unavoidable, and not the whole wait.
+**Sent elsewhere, in 0.9.0.** A model reader saw that this argument rules out a refusal at once, and not one within 2 s. A door that finds itself cut off now answers `stale` to whoever has waited 1.5 s, and goes on proposing the deployment. Among 4, 8 and 13 simulated validators, every sender then has an answer within 2 s.
+The test had demanded that none be admitted, which no door can do. It now demands that answer, and that what was admitted runs after healing.
+
+**What is left** is the time to find out, at 100 probes a second. Quicker probes would load every change of leader. To go by the stall alone would have every client send everything again in any stall.

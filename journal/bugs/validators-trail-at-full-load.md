@@ -10,4 +10,6 @@
 
 **Cause.** One thread runs cuts, and on a slow host it keeps up only by leaps.
 
-**To try.** Make a deployment cheaper for that thread, or let a slow member sign a result once over a third have.
+**Since then.** An overload [waits for nine-tenths](../pace-of-nine-tenths.md). A load that a quorum can carry waits for no one, since that would turn users away. In the last run those who trailed at 10,000 a second took from 1.6 to 4 times as long for a deployment as the median validator.
+
+**To try.** Make a deployment cheaper for that thread. Signing what others have computed [was turned down](needed-survivor-is-silent.md).

@@ -64,7 +64,10 @@ public final class Receipts {
 
   /** One who waits for a final receipt, and also hears if none will come by this door. */
   public interface Waiter extends Consumer<CertifiedReceipt> {
-    /** This validator had admitted it, and has dropped it. The wait goes on unless cancelled. */
+    /**
+     * This validator had admitted it, and has dropped it or is cut off. The wait goes on unless
+     * cancelled.
+     */
     void onWithdrawn(Unavailable why);
 
     /** A new receipt comes so. */

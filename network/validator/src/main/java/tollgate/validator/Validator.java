@@ -650,9 +650,7 @@ public final class Validator implements Network.Receiver {
     if (executor.ledger().isPresent()) {
       epoch.role.tick(executor, epoch.succession.rulesToRecover());
     }
-    if (readiness.whyDoorIsClosed().isEmpty()) {
-      lane.adoptOrphans(door);
-    }
+    readiness.whyDoorIsClosed().ifPresentOrElse(this::whileClosed, () -> lane.adoptOrphans(door));
     feeder.tick();
     keeper.leaps.tick();
     epoch.peers().setMayHurry(lane.isEasy());
@@ -675,6 +673,13 @@ public final class Validator implements Network.Receiver {
             epoch.recovery.isChecked(),
             lasting.cuts().isSeeking(),
             readiness.awaitsDisk()));
+  }
+
+  private void whileClosed(Unavailable why) {
+    lane.onClosed();
+    if (ordering().isCutOff()) {
+      lane.referElsewhere(why);
+    }
   }
 
   private void heedStragglers() {

@@ -32,6 +32,12 @@ final class Backlog {
   /** Of an even part. */
   private static final double OWN_PART = 0.125;
 
+  /** Long enough for cold validators to have shown a rate. */
+  private static final long OPENING_MICROS = 10_000_000;
+
+  /** Of an even part. A busy door has several times the usual one's clients. */
+  private static final double OPENING_PARTS = 4;
+
   /** The part of the queue that is given up when everything is being shed. */
   private static final double YIELDING = 0.7;
 
@@ -48,18 +54,19 @@ final class Backlog {
     OVERLOAD
   }
 
-  final Load load;
+  Load load;
   private final Clock clock;
   private final int lanes;
   private final long[] inAllLanes = new long[Shares.RANKS];
   private final long[] inOurLane = new long[Shares.RANKS];
-  private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
+  private DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
   private final DecayingSum ourShed = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourNewShed = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
   private final DecayingSum sheddingMicros = new DecayingSum(Shares.MEMORY_MICROS);
   private long shedAtMicros;
+  private long openedMicros = -OPENING_MICROS;
   private double stragglersExcess;
   private long pathMicros = WAIT_MICROS - QUEUE_MICROS;
 
@@ -67,6 +74,14 @@ final class Backlog {
     this.clock = clock;
     this.lanes = lanes;
     this.load = new Load(clock, WAIT_MICROS);
+  }
+
+  /** A new committee is much the same machines, under the same load. */
+  void goOnFrom(Backlog before) {
+    load = new Load(clock, before.load);
+    ourLastWait = before.ourLastWait;
+    openedMicros = before.openedMicros;
+    pathMicros = before.pathMicros;
   }
 
   void onRound(long roundMicros) {
@@ -89,10 +104,30 @@ final class Backlog {
    */
   boolean hasRoomFor(int rank, long lateMicros, long checking, boolean mayBeFlood) {
     double room = (mayBeFlood ? load.room() : load.roomWithHeadroom()) * waitMicros() / WAIT_MICROS;
+    if (isPastOpeningPart(rank, checking, room)) {
+      return false;
+    }
     long heard = upTo(rank, inAllLanes);
     double underWay = heard + (heard < room / 2 ? 0 : checking + unheardUpTo(rank, checking));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
         || upTo(rank, inOurLane) < room * OWN_PART / lanes;
+  }
+
+  /** Call it for as long as the door is closed. */
+  void onClosed() {
+    openedMicros = clock.nowMicros();
+  }
+
+  /**
+   * After an outage a crowd waits at every door, and each would take the whole room before it had
+   * heard of the others. So one that has just opened takes a part, which grows as it is certified.
+   */
+  private boolean isPastOpeningPart(int rank, long checking, double room) {
+    long now = clock.nowMicros();
+    return now - openedMicros < OPENING_MICROS
+        && upTo(rank, inOurLane) + checking
+            >= room * OPENING_PARTS / lanes + 2 * ourLastWait.get(now)
+        && lanes > OPENING_PARTS;
   }
 
   /**

@@ -51,6 +51,9 @@ public final class Lane {
   /** A follower sees no round. It allows for a long one, since a validator's door comes after. */
   private static final long FOLLOWERS_ROUND_MICROS = 500_000;
 
+  /** The clients have sent a copy by then, so a short stall costs them no more for this. */
+  private static final long REFERRAL_MICROS = 1_500_000;
+
   static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
 
   private static final Unavailable OVERDUE =
@@ -75,7 +78,7 @@ public final class Lane {
     /** The deployment was judged before it got here, so its receipt may be in history already. */
     void onJudgedEarlier(Hash id);
 
-    /** The deployment was admitted and is now dropped, so it gets no receipt by this door. */
+    /** The deployment was admitted and is now dropped or stuck, so another door may do better. */
     default void onWithdrawn(Hash id, Unavailable why) {}
   }
 
@@ -131,7 +134,9 @@ public final class Lane {
 
   /** Takes its place in a later epoch, and queues again what no cut of the last one took. */
   public void moveTo(Place place) {
+    Backlog before = gate.backlog;
     take(place);
+    gate.backlog.goOnFrom(before);
     mempool.queueProposedAgain();
   }
 
@@ -164,6 +169,11 @@ public final class Lane {
   /** The share of new deployments that has lately been turned away here for the backlog. */
   public double newShedShare() {
     return gate.backlog.newShedShare();
+  }
+
+  /** Call it for as long as the door is closed. */
+  public void onClosed() {
+    gate.backlog.onClosed();
   }
 
   /** Takes from 0 while few members are being left behind, to 1 once too many are. */
@@ -253,6 +263,15 @@ public final class Lane {
   /** No cut of this epoch will take what is pending, and we propose none in the next. */
   public void onEpochEnded() {
     withdrawAll(Door.HANDED_OVER);
+  }
+
+  /** Tells those who have waited long to try another validator. We go on proposing theirs. */
+  public void referElsewhere(Unavailable why) {
+    long beforeMicros = loop.nowMicros() - REFERRAL_MICROS;
+    for (Pending each : mempool.select(it -> !it.isReferred && it.submittedMicros < beforeMicros)) {
+      each.isReferred = true;
+      listener.onWithdrawn(each.id(), why);
+    }
   }
 
   /** For a follower, which proposes nothing. What was queued stays pending. */

@@ -37,6 +37,17 @@ final class Load {
     this.ranMicros = clock.nowMicros();
   }
 
+  /** Goes on from another's measures. */
+  Load(Clock clock, Load before) {
+    this.clock = clock;
+    this.memoryMicros = before.memoryMicros;
+    this.done = before.done;
+    this.queued = before.queued;
+    this.slow = before.slow;
+    this.busy = before.busy;
+    this.ranMicros = before.ranMicros;
+  }
+
   /** A cut that became final then has just run. */
   void onRun(long finalMicros) {
     long now = clock.nowMicros();

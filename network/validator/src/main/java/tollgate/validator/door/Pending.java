@@ -32,6 +32,9 @@ final class Pending {
   /** Whether a cut has taken it in, and delayed it. */
   boolean isWithLedger;
 
+  /** Whether those who wait for it have been told to try another validator. */
+  boolean isReferred;
+
   private final Form withoutProgram;
 
   /** {@code entry} is that of the bytes that were submitted, with its bound. */

@@ -9,9 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
 import tollgate.validator.door.Traffic.Flow;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.metrics.Metrics;
 
 /** Doors before a network that gets through about 2,500 freight deployments a second. */
 class BacklogTest {
@@ -39,6 +42,21 @@ class BacklogTest {
 
     assertThat(excess.costPerSecond(5, 20)).isGreaterThan(LIMIT_COST * 99 / 100);
     assertThat(traffic.doors.longestQueueMicros).isLessThan(Backlog.WAIT_MICROS + SECOND);
+  }
+
+  @Test
+  void aNewCommitteesDoorKnowsTheRate() {
+    World world = new World(1);
+    Host host = new Host(new FakeLoop(world), null, null, world.random());
+    Lane.Place place = new Lane.Place(0, 4, 1);
+    Executor executor = new Executor(host.loop(), null, _ -> {}, _ -> {});
+    Lane lane = new Lane(host, place, executor, new Metrics(), null);
+    lane.gate().backlog.onCertified(4 * Backlog.COST_MIN, true, QUIET_WAIT_MICROS);
+
+    lane.moveTo(place);
+    lane.gate().backlog.add(0, 2 * Backlog.COST_MIN, true);
+
+    assertThat(lane.gate().backlog.hasRoomFor(0, 0)).isTrue();
   }
 
   @ParameterizedTest

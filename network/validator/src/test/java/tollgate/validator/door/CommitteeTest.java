@@ -120,7 +120,19 @@ class CommitteeTest {
 
   @Test
   void aLonePublisherOfTheDearestProgramWaitsUnderTwoSeconds() {
-    Traffic traffic = new Traffic(1, 300, CORE);
+    assertTheDearestGetInAtOneASecond(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dearest-programs-collide.md",
+      withExceptions = AssertionError.class)
+  void soItDoesOnceTwoHaveEnteredTogether() {
+    assertTheDearestGetInAtOneASecond(1_001);
+  }
+
+  private static void assertTheDearestGetInAtOneASecond(long seed) {
+    Traffic traffic = new Traffic(seed, 300, CORE);
     Flow dearest =
         traffic.fromAnyUser(1, Traffic.newProgram(65_000) + Cost.ofSteps(Long.MAX_VALUE));
     traffic.run(50);

@@ -21,6 +21,9 @@ final class Traffic {
   /** From then on a client says that it is retrying. */
   private static final int SETBACKS_OF_A_RETRY = 2;
 
+  /** {@code -Dtollgate.doors=N} gives every test of the doors other random numbers. */
+  private static final long OTHER_SEEDS = 1_000 * Long.getLong("tollgate.doors", 0);
+
   private static final int USERS = 40_000;
   private static final int COMPANIES = 64;
   private static final long PATIENCE_MICROS = 30 * SECOND;
@@ -63,7 +66,7 @@ final class Traffic {
   private long ids;
 
   Traffic(long seed, int size, long costPerSecond) {
-    doors = new Doors(seed, size, costPerSecond);
+    doors = new Doors(seed + OTHER_SEEDS, size, costPerSecond);
     startMicros = doors.world.nowMicros();
   }
 

@@ -71,6 +71,38 @@ class WideBacklogTest {
     assertThat(denied).isZero();
   }
 
+  @Test
+  void afterAnOutageTheCrowdsAtAllDoorsDoNotEnterAtOnce() {
+    open(300);
+    doors.forEach(Backlog::onClosed);
+    for (int waiting = 0; waiting < 20 * LIMIT; waiting++) {
+      world.after(waiting, () -> submit(doors.get(world.random().nextInt(300)), TRIES_MAX - 10));
+    }
+    run(PEAK, 1);
+    served = 0;
+    run(PEAK, 10);
+
+    assertThat(served).isEqualTo(10L * LIMIT);
+    assertThat(longestWaitMicros).isLessThan(5 * SECOND);
+  }
+
+  @Test
+  void aDoorThatOpensAloneSoonTakesAllThatComes() {
+    open(300);
+    Backlog door = doors.getFirst();
+    door.onClosed();
+    for (int cut = 0; cut < 6 * CUTS_PER_SECOND; cut++) {
+      denied = cut < 4 * CUTS_PER_SECOND ? 0 : denied;
+      for (int i = 0; i < PEAK / CUTS_PER_SECOND; i++) {
+        submit(door, TRIES_MAX);
+      }
+      world.runFor(SECOND / CUTS_PER_SECOND);
+      runCut();
+    }
+
+    assertThat(denied).isZero();
+  }
+
   private void open(int size) {
     doors = Stream.generate(() -> new Backlog(new Clock(loop), size)).limit(size).toList();
   }

@@ -3,15 +3,18 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Hash;
 import tollgate.consensus.Message;
 import tollgate.consensus.Terms;
 import tollgate.consensus.Tuning;
@@ -23,6 +26,7 @@ import tollgate.sim.faults.Lie;
 import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
 import tollgate.validator.Settings;
+import tollgate.validator.door.Admission;
 import tollgate.validator.metrics.Count;
 
 /** Finality resumes in 5 s, and then no silence or wait is over 2 s. Times here are simulated. */
@@ -97,12 +101,49 @@ class BoundsUnderFaultsTest {
     assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
   }
 
+  /** No door can know yet, so it may admit one, and must then send its payer elsewhere. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "8, 4", "13, 3"})
+  void soIsOneThatIsSentAsTheLinksFail(int size, int away) {
+    assertTurnedAwayInTimeAsLinksFail(size, away);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/cut-off-door-admits.md",
       withExceptions = AssertionError.class)
-  void soIsOneThatIsSentAsTheLinksFail() {
-    assertThat(admittedWhileCutOff(4, 1, 0)).isZero();
+  void soItIsInACommitteeOf200() {
+    assertTurnedAwayInTimeAsLinksFail(200, 50);
+  }
+
+  /** Each of three seconds' payments is. Those that were admitted run after healing. */
+  private static void assertTurnedAwayInTimeAsLinksFail(int size, int away) {
+    Rig rig = Rig.worldwide(1, size);
+    List<Integer> side =
+        IntStream.rangeClosed(1, away).mapToObj(i -> (rig.leader() + i) % size).toList();
+    Runnable heal = cutOff(rig, side);
+    List<Long> waitsMs = new ArrayList<>();
+    List<Hash> admitted = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      long sentMs = rig.cluster.nowMs();
+      Runnable onTurnedAway = () -> waitsMs.add(rig.cluster.nowMs() - sentMs);
+      Consumer<Admission> onAnswer =
+          answer -> {
+            if (answer instanceof Admission.Admitted it) {
+              admitted.add(it.id());
+            } else {
+              onTurnedAway.run();
+            }
+          };
+      byte[] payment = rig.payment().toBytes();
+      rig.member(side.get(i % away))
+          .call(door -> door.submit(0, payment, onAnswer, _ -> onTurnedAway.run()));
+      rig.world.runFor(SECOND / 10);
+    }
+    rig.world.runFor(2 * SECOND);
+    assertThat(waitsMs).hasSize(30).allMatch(ms -> ms < 2_000);
+    heal.run();
+    assertThat(admitted).isNotEmpty().allSatisfy(id -> rig.receipt(side.getFirst(), id));
   }
 
   @Test

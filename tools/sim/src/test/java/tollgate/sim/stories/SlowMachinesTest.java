@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.consensus.Tuning;
 import tollgate.sim.Outcome;
 import tollgate.sim.Scenario;
@@ -45,6 +46,19 @@ final class SlowMachinesTest {
     long term = termAt(rig, slow);
     assertThat(receiptsIn(rig, 10)).isGreaterThan(440);
     assertThat(termAt(rig, slow)).isEqualTo(term);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/needed-survivor-is-silent.md",
+      withExceptions = AssertionError.class)
+  void itWouldBeBetterIfItWentOnAtTheOthers() {
+    Rig rig = new Rig(1);
+    rig.members().forEach(it -> rig.member(it).setSpeed(Speed.running(it == 1 ? 60 : 300)));
+    rig.kill(2);
+    receiptsIn(rig, 3);
+
+    assertThat(receiptsIn(rig, 5)).isGreaterThan(400);
   }
 
   /** Takes {@code -Dseeds=N}. */
