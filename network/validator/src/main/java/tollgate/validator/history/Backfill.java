@@ -526,7 +526,8 @@ public final class Backfill {
   }
 
   private void prefetchUnder(long height, int bytesPerHeight) {
-    if (mayAsk && !isPressed && testator < 0 && timeoutMicros == TIMEOUT_MICROS) {
+    boolean mayHurry = owed.isPresent() || (mayAsk && !isPressed);
+    if (mayHurry && testator < 0 && timeoutMicros == TIMEOUT_MICROS) {
       history
           .coverage()
           .gapAt(height - 1)

@@ -590,6 +590,22 @@ class BackfillTest {
     assertThat(sentBytes[0]).isLessThan(11L * heights * bytesEach / 10);
   }
 
+  /** A leap waits for them, though one that far behind fetches no other receipts. */
+  @Test
+  void manyThatAreOwedTakeFewRoundTripsToo() {
+    int top = 60 * HistoryServer.BATCH_RECORDS_MAX;
+    joinAll(Records.upTo(top), top, 0);
+    links.setConditions((_, _, _) -> 100_000);
+
+    for (int tick = 0; tick < 30; tick++) {
+      world.runFor(100_000);
+      backfills.getFirst().setOwed(Optional.of(new Gap(1, top - 1)), top);
+      backfills.getFirst().tick(/* mayAsk= */ false);
+    }
+
+    assertThat(histories.getFirst().span().low()).isLessThanOrEqualTo(1);
+  }
+
   @Test
   void aFalseBatchBelowATrueOneIsLeftOutWithAllBelowIt() {
     List<Bytes> thirds = new ArrayList<>();
