@@ -60,6 +60,13 @@ class ClubsTest(unittest.TestCase):
         self.sweep.credits = paying({"sweeper": 11})
         self.assertIn("withdrew or swept the wrong amount", self.problems())
 
+    def test_a_queued_call_is_judged_by_when_it_was_final(self) -> None:
+        self.withdrawal.time_ms = END_MS
+        self.assertIn("went wrongly", self.problems())
+        queued = Outcome(self.withdrawal.id, {}, {}, status=Status.RUNNING, time_ms=1_000)
+        self.story.cuts[0].append(queued)
+        self.assertEqual(self.problems(), "")
+
     def test_an_early_timer(self) -> None:
         self.timer.time_ms = 5_999
         self.assertIn("paid the promisee early", self.problems())

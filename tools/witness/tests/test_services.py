@@ -66,6 +66,14 @@ class ServicesTest(unittest.TestCase):
         self.best.time_ms = 5_000
         self.assert_breaks("services-end-empty", "services-pay-rightly")
 
+    def test_a_queued_bid_is_judged_by_when_it_was_final(self) -> None:
+        queued = Outcome(BEST, {}, {}, status=Status.RUNNING, time_ms=4_999)
+        self.story.cuts[1].insert(1, queued)
+        self.best.time_ms = 5_000
+        self.assert_breaks()
+        queued.time_ms = 5_000
+        self.assert_breaks("services-end-empty", "services-pay-rightly")
+
     def test_an_end_collects_from_no_one_who_pays_fuel(self) -> None:
         self.end.credits[PAYER] += 4
         self.end.debits = {PAYEE: 4}

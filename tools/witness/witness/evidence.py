@@ -153,6 +153,15 @@ class Evidence:
                 by_id[receipt.id].append(receipt)
         return dict(by_id)
 
+    def time_of(self, call: Receipt) -> int:
+        """The time that finality gave it: that of the receipt which queued it, if one did."""
+        return self._queued_ms.get(call.id, call.time_ms)
+
+    @cached_property
+    def _queued_ms(self) -> dict[bytes, int]:
+        receipts = (receipt for cut in self.history for receipt in cut.receipts)
+        return {each.id: each.time_ms for each in receipts if each.is_queued()}
+
     @cached_property
     def views(self) -> list[tuple[int, int]]:
         """When a validator was in which view, by its own word."""

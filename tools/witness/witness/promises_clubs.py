@@ -23,9 +23,9 @@ class _Books:
     gifts: list[tuple[int, int]] = field(default_factory=list)
     """The height and the tokens of those that are yet to be swept."""
 
-    def call(self, errand: Errand, receipt: Receipt) -> Finding:
+    def call(self, errand: Errand, receipt: Receipt, time_ms: int) -> Finding:
         aborts = (
-            receipt.time_ms >= self.end_ms
+            time_ms >= self.end_ms
             or (errand.kind == "promise" and errand.time_ms > self.end_ms)
             or (errand.kind in ("save", "tip") and errand.amount % 5 == 0)
         )
@@ -66,7 +66,7 @@ def services_work_together(evidence: Evidence) -> Iterator[Finding]:
         errand = evidence.errands.get(receipt.id)
         own = books.get(errand.club) if errand and errand.kind != "open" else None
         if errand and own and receipt.status in (Status.EXECUTED, Status.FAULTED):
-            yield own.call(errand, receipt)
+            yield own.call(errand, receipt, evidence.time_of(receipt))
         for purse, tokens in (it for it in receipt.credits if it[0] in roles and it[1]):
             club, role = roles[purse]
             yield books[club].pay(role, tokens, receipt, errand)

@@ -5,7 +5,7 @@ last ones unrecorded. A receipt's first debit is its payer's, and a second is wh
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -21,6 +21,7 @@ _CUTS_TO_END = 100
 class _Service:
     id: bytes
     terms: Opening
+    time_of: Callable[[Receipt], int]
     calls: list[Receipt] = field(default_factory=list)
     """The opening's receipt, and then those of the calls that were accepted."""
 
@@ -38,7 +39,7 @@ class _Service:
 
     def timely_calls(self) -> Iterator[Receipt]:
         for call in self.calls[1:]:
-            if call.time_ms >= self.terms.ends_ms:
+            if self.time_of(call) >= self.terms.ends_ms:
                 return
             yield call
             if self.is_close(call):
@@ -71,7 +72,7 @@ def services_end_empty(evidence: Evidence) -> Iterator[Finding]:
     for service in _services(evidence):
         name, timely = service.id.hex(), list(service.timely_calls())
         is_closed = timely and service.is_close(timely[-1])
-        end_ms = timely[-1].time_ms if is_closed else service.terms.ends_ms
+        end_ms = service.time_of(timely[-1]) if is_closed else service.terms.ends_ms
         for late in service.calls[1 + len(timely) :]:
             yield expect(late.faults == ["no-contract"], f"{late.id.hex()} ran after the end")
         for follow_up in evidence.receipts[service.id][1:]:
@@ -116,7 +117,7 @@ def _services(evidence: Evidence) -> list[_Service]:
             continue
         for name in receipt.names[:1]:
             if terms := evidence.load.services.get(receipt.id):
-                by_name[name] = _Service(receipt.id, terms)
+                by_name[name] = _Service(receipt.id, terms, evidence.time_of)
             if name in by_name:
                 by_name[name].calls.append(receipt)
     return list(by_name.values())
