@@ -35,6 +35,19 @@ Only the chosen ones were built. The others were judged by reading.
 
 An old `now()` is safe only if the code can learn nothing later. That is why a service's lines include the imports of its *posted* upgrade, why a call that was final before its import takes a new place, and why a timer that anything may have passed takes a later time.
 
+## Funds
+
+Earmarks, twins and vast calls each began as a patch, and each had bugs. Three rules replaced most of their cases.
+
+| Rule | It replaced |
+|---|---|
+| Nothing is refused for funds while anything earlier has a place | A special case for one payer, and another for limited keys |
+| An account's own change of keys never loses its place for funds | An exception that depended on who paid |
+| Only running spends a bare id | Claims, releases and their count, and claiming again at the switch |
+
+We wanted a fourth: that a call which a queued one will fund keeps its time. It cannot be had. Anything queued may pay anyone, so such a call would have to hold its lines until all earlier deployments had run, and one overdraft would pass any flood on to any service.
+Waiting only for its own lines fails too. No code sees a payment of its own cut, so each funded call would end its line's turn, and one a cut would keep a backlog for good.
+
 ## The test
 
 `SameOutcomesTest` plays each seeded history on a ledger whose cuts hold everything and on one whose cuts hold 12. Every call and timer reports its `now()` and how many came before it. Under rules 8 the two differ.
@@ -49,7 +62,7 @@ Of 40 seeds, 39 then agreed. In seed 40 a service's message and a plain call of 
 Reading found one more. A queued call lost its place if its lines had grown, and so whenever an upgrade that adds an import was posted ahead of it. That upgrade is due after the call's time, so only an import that was unknown at its arrival counts now.
 
 A model tester then broke the rule three times: by [a posted upgrade](bugs/posted-upgrade-makes-timely-bids-late.md), by [a call on trial](bugs/late-call-on-trial-passes-a-timely-timer.md), and by [free calls that hold a line](bugs/free-calls-hold-any-service.md).
-Its leads from reading gave three more: [a lot that was called retired](bugs/lot-is-called-retired-before-its-extension.md), [a late bid that passed a close](bugs/queue-uses-up-the-patience-for-timers.md) and [free trials](bugs/free-trials-hold-plain-contracts.md), which is still open. Random histories found [a halt](bugs/one-call-halts-all-plain-contracts.md).
+Its leads from reading gave three more: [a lot that was called retired](bugs/lot-is-called-retired-before-its-extension.md), [a late bid that passed a close](bugs/queue-uses-up-the-patience-for-timers.md) and [free trials](bugs/free-trials-hold-plain-contracts.md). Random histories found [a halt](bugs/one-call-halts-all-plain-contracts.md).
 These held: 400 calls and a 50 ms timer behind a queue gave 954 events in order, payments took under 1 s beside 3,000 slow plain calls, and in a full ledger 20 votes that waited 13 s all counted. It did not try restarts, handovers, accounts or the switch from rules 8.
 
 ## Cost
@@ -63,7 +76,7 @@ These held: 400 calls and a 50 ms timer behind a queue gave 954 events in order,
 | What | How |
 |---|---|
 | A plain call can read a service's later state through a view | Keep a last time with each service, and let a view of a later one end the run's claim to the old time |
-| Payments and draws on an asset stand in no line. [A queued freeze can be overtaken](bugs/payment-passes-a-queued-freeze.md), and so can a payment to a service's address | A shared place in the issuer's line, as signers have in an account's |
+| A payment to a service's address stands in no line, and nor does a service that moves what it holds of [a freezable asset](bugs/payment-passes-a-queued-freeze.md) | Follow the service's or the issuer's line, as a draw does |
 | A receipt does not say that a call lost its place, or which time it saw then. The audit assumes that none did | A note under the zero address, as `after H` is |
 | One flood of timers gives a later time to every overdue timer that may call another contract. Those of a service that imports nothing keep theirs | While turns are left unseen, note the time in each service that is touched |
 | Services reserve no room | Let one buy a way out, as a plain contract does |
@@ -74,4 +87,4 @@ These are from reading, and have no test.
 
 - One call that imports both a flooded service and a victim passes the whole wait on to the victim. That follows from the rule, and the promises now say so. Only the doors bound it.
 - An account's line drains one time a cut (`awaitsKeys`), so one change a cut keeps a backlog as long as it is. It cannot grow by that, only the account's own keys and guardians can feed it, and a cancel keeps its time.
-- At the switch, the calls that rules 8 queued keep their old times though services may have seen later ones. A later time would cost them their deadlines.
+- Doors see only a call's own imports. Large calls through many wrappers can fill the queue to where doors turn all calls away.

@@ -1,9 +1,9 @@
 # An ended service kept stray assets
 
 - Ids: `ended-service-keeps-stray-assets`
-- Status: open
+- Status: fixed
 - Found by: a model, reading the promises
-- Test: [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail
+- Test: [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.norDoesOneInAnAsset`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java)
 
 **Seen.** A service that named only tokens was paid 700 dollars, and ended. Its heir got none. `estate` could fetch them, but needed the id and the height of a receipt that validators prune.
 
@@ -17,8 +17,8 @@ An account that cannot close stays: the heir or the service is frozen, or its de
 
 **Money that comes home later.** A tester had another service hold 700 tokens in the ended one's name. They came home after it had gone, and stayed. Now such an estate is listed in `OpenEstates`, and any change to one of its accounts, by a service or by plain code, gives that account a turn. Polling would have cost unpaid turns for as long as a stranger liked. The heir's purse [opens with no deposit](heirs-purse-goes-between-parts.md). An heir that has ended is passed over for its own heir. `EstatesTest` holds this.
 
-**What remains.** A new payment to an estate that is no longer listed waits for `estate(address, heir)`. Noticing it would cost every new purse a lookup.
+**Late payments and thaws (rules 9).** Both still waited for someone to call `estate`. Now each purse that a cut fills from nothing, and each account that it opens, is looked up among the estates, all in one batch. No filter was needed: opening a purse already writes three records.
 
-So does what a frozen heir could not get, since a thaw wakes nothing. Neither is lost, but no one is told to fetch it, so this is open again.
+An account that cannot go to a frozen heir is filed under that heir, on its own deposit. A thaw gives the heir a turn, which wakes one such account at a time, so any number of them fits the timers' budget.
 
-**To try.** When a purse or an account opens, look its address up in a filter of estates. Let a frozen account's deposit pay for an index from its heir.
+**Left.** What rules 8 left at an estate is in no list, and no cut can afford to search for it. `estate` fetches it as before.

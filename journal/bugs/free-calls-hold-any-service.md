@@ -23,4 +23,14 @@
 
 **Still open.** Calls that take turns at just under 128 KiB drain at six to eight a cut, and only the doors bound them. With a wrong type for the victim they are free too: entries past a cut's size get places before their types are checked. A model tester had a bid wait 136 cuts behind 1,500 of them, and 385 behind 3,739.
 
-**To try.** Count a call's imports as work at the doors, or bound the import bytes that a line holds.
+**Why it stays.** Each of these calls may touch the victim, so each must be loaded before a later one runs, and a cut can load only so much. Only what gets a place can be limited. These were worked out on paper.
+
+| Way | Why not |
+|---|---|
+| Check the victim's type on arrival | The stranger moves the wrong type to its own service, or pays a few tokens for a right one |
+| Charge a refusal for its steps | That is a few tokens. Steps do not count what imports take to load |
+| Lower the mark of a vast call, or bound what a line may load | A stranger's free flood would then cost ordinary calls their times. That trades a wait for a wrong outcome |
+| Count loading at the doors | Their figure comes half a second late, which is long enough for the burst. A standing limit would let a stranger shut out all calls to large services |
+| Count it in the lanes' bytes | Leaders would hold back whole lanes, and so payments |
+
+**To try.** Have a call's proved bound include the loading of its imports, in a later version of the programs. Calls of that version would pay and keep their places.

@@ -143,8 +143,11 @@ final class Activation implements Patterns.Slots {
     return cut.has(TELLS_THE_PRESENT) ? cut.height() : run.height();
   }
 
-  void requireMeaningInBytes() {
-    if (run.isBarred()) {
+  void requireNoBar() {
+    if (run.bar() == Run.Bar.TRIAL) {
+      throw new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for what this call would keep");
+    }
+    if (run.bar() == Run.Bar.SOURCE) {
       throw new Fault(
           Fault.Reason.NO_RIGHT,
           "only its source text says who is calling in one of its joins: build it again");

@@ -16,10 +16,15 @@ public final class Clock {
 
   private final State state;
   private final long cutMs;
+
+  /** As {@link Elsewhere#earliestMs}. */
+  private final long earliestMs;
+
   private long nowMs;
   private long firstSerial;
 
-  Clock(State state, long cutMs) {
+  Clock(State state, long cutMs, long earliestMs) {
+    this.earliestMs = earliestMs;
     this.state = state;
     this.cutMs = cutMs;
     this.nowMs = state.edition().has(KEEPS_ORDER) ? state.clockMs() : cutMs;
@@ -35,7 +40,7 @@ public final class Clock {
     if (run.isIsolated()) {
       return run.standing().isPrompt() ? run.timeMs() : cutMs;
     }
-    return Math.max(nowMs, run.timeMs());
+    return Math.max(Math.max(nowMs, earliestMs), run.timeMs());
   }
 
   /** Whatever has a lower serial was there before the present time. */

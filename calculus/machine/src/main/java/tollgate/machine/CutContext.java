@@ -35,7 +35,7 @@ final class CutContext {
     this.tariff = tariff;
     this.purses = purses;
     this.firstSerial = state.nextSerial();
-    this.clock = new Clock(state, timeMs);
+    this.clock = new Clock(state, timeMs, purses.elsewhere().earliestMs());
     this.slice = new Slice(meter, state);
     this.queues = new Queues(state);
     this.books = new Books(state, meter, slice, queues, deployments);

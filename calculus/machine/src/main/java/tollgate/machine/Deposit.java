@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Tariff;
 import tollgate.machine.value.Growth;
 
 /**
@@ -23,6 +24,12 @@ public record Deposit(
 
   public Deposit keeping(KeptId id) {
     return new Deposit(units, tokens + id.tokens(), tokensForProgram, wayOutUnits, growth, id);
+  }
+
+  /** The same, with fewer units for terms: enough to save so many tokens. It must keep no id. */
+  public Deposit less(long saved, Tariff tariff) {
+    long kept = tariff.unitsFor(tokens - saved);
+    return new Deposit(kept, tariff.tokensFor(kept), tokensForProgram, wayOutUnits, growth, keptId);
   }
 
   long tokensForTerms() {

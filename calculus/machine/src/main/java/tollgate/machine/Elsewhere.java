@@ -54,6 +54,11 @@ public interface Elsewhere {
     return 1;
   }
 
+  /** No code sees an earlier time. Rules 8 let later calls pass those that they left queued. */
+  default long earliestMs() {
+    return 0;
+  }
+
   /**
    * The time of the oldest call that may reach plain contracts and waits for a later cut, or never.
    */

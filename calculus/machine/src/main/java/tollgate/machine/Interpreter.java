@@ -62,7 +62,7 @@ final class Interpreter {
   private Proc enter(Task.Start start) {
     activation.step(Position.NONE, start.entrySteps());
     if (start.isRoot()) {
-      activation.requireMeaningInBytes();
+      activation.requireNoBar();
       claimLabels();
     }
     return author.code().bodyOf(start.site());

@@ -37,7 +37,20 @@ final class Launcher {
     return cut.purses().elsewhere().acceptedMs(deployment.id(), cut.timeMs());
   }
 
+  /** One that only burns so many steps, and faults for lack of room. */
+  static Run launchToPay(Accepted deployment, long steps, CutContext cut) {
+    Code code = cut.state().codeOf(deployment.instance().program());
+    Run run = launch(deployment, code, timeOf(deployment, cut), steps, cut);
+    run.bar(Run.Bar.TRIAL);
+    return run;
+  }
+
   static Run launch(Accepted deployment, Code code, long acceptedMs, CutContext cut) {
+    return launch(deployment, code, acceptedMs, deployment.instance().unwrapSteps(), cut);
+  }
+
+  private static Run launch(
+      Accepted deployment, Code code, long acceptedMs, long entrySteps, CutContext cut) {
     Instance instance = deployment.instance();
     Hash id = deployment.id();
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
@@ -67,7 +80,7 @@ final class Launcher {
                 : null);
     run.addNames(instance.labels().size());
     if (cut.has(IGNORES_SOURCE) && !deployment.hasBoundPurse() && code.flow().restsOnSource()) {
-      run.bar();
+      run.bar(Run.Bar.SOURCE);
     }
     cut.state().add(run);
     cut.books().turnTo(run);
@@ -86,11 +99,7 @@ final class Launcher {
 
     Stack hand = Stack.of(id, payer, instance.fuel());
     Rope frame = rootFrame(deployment, author);
-    cut.queues()
-        .add(
-            run,
-            serial,
-            new Task.Start(author, Task.Start.ROOT, frame, hand, instance.unwrapSteps()));
+    cut.queues().add(run, serial, new Task.Start(author, Task.Start.ROOT, frame, hand, entrySteps));
     return run;
   }
 

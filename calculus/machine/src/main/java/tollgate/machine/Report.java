@@ -66,6 +66,10 @@ final class Report {
     return account;
   }
 
+  long reductions() {
+    return reductions;
+  }
+
   void addReductions(long steps) {
     reductions += steps;
   }

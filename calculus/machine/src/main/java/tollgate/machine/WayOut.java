@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.Map;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Intents;
 import tollgate.machine.state.Reserves;
 import tollgate.machine.state.Run;
@@ -15,8 +16,12 @@ import tollgate.machine.value.Weight;
  *
  * @param freeUnits what it may keep besides the {@linkplain Reserves#WAY_OUT_UNITS reserve} of a
  *     contract that it imports
+ * @param owedSteps if not 0, it has failed its trial, and runs only to pay so many
  */
-public record WayOut(Accepted call, long freeUnits) {
+public record WayOut(Accepted call, long freeUnits, long owedSteps) {
+  /** Before, a trial was free however long it took. */
+  private static final Gate PAYS_FOR_A_LONG_TRIAL = Gate.since(9);
+
   /** One that takes longer is judged by what it keeps then, and has no room of its own after it. */
   private static final int SLICES = 4;
 
@@ -32,26 +37,38 @@ public record WayOut(Accepted call, long freeUnits) {
    * What a trial found.
    *
    * @param units how much of the free room it takes
+   * @param owedSteps what it is to pay if it fails: nothing within its first slice
    */
-  public record Trial(Verdict verdict, long units, long ticks, boolean goesOn) {}
+  public record Trial(Verdict verdict, long units, long ticks, boolean goesOn, long owedSteps) {}
+
+  public WayOut(Accepted call, long freeUnits) {
+    this(call, freeUnits, 0);
+  }
 
   Trial run(CutContext cut, Scheduler scheduler, Budget budget) {
     State state = cut.state();
     Deposits deposits = cut.deposits();
     long startTicks = cut.slice().ticks();
     cut.clock().advanceTo(Launcher.timeOf(call, cut));
-    Run run = Launcher.launch(call, cut);
+    Run run =
+        owedSteps > 0 ? Launcher.launchToPay(call, owedSteps, cut) : Launcher.launch(call, cut);
+    Report report = cut.books().report();
     long before = deposits.usage().keptUnits();
+    long firstEndTicks = cut.slice().ticks() + budget.sliceTicks();
+    boolean pays = cut.has(PAYS_FOR_A_LONG_TRIAL);
+    long fuel = call.instance().fuel();
     long endTicks = cut.slice().ticks() + SLICES * budget.sliceTicks();
     Map<Long, Long> byAuthor =
         deposits.growthByAuthor(
             () -> cut.ceiling().liftFor(() -> scheduler.runAlone(run, endTicks)));
     long ticks = cut.slice().ticks() - startTicks;
+    long owed =
+        pays && cut.slice().ticks() > firstEndTicks ? Math.min(report.reductions(), fuel) : 0;
     long kept = deposits.usage().keptUnits() - before;
     kept += state.newTasks().stream().mapToLong(Task::units).sum();
     if (run.hasTasks()) {
       if (cut.slice().ticks() < endTicks && !cut.slice().isCutShort()) {
-        return new Trial(Verdict.HELD_UP, 0, ticks, true);
+        return new Trial(Verdict.HELD_UP, 0, ticks, true, owed);
       }
       deposits.giveUpOwn(run);
       cut.expectedCalls().note(run, call.imports());
@@ -66,7 +83,8 @@ public record WayOut(Accepted call, long freeUnits) {
         fits ? Verdict.FITS : Verdict.KEEPS_TOO_MUCH,
         Math.clamp(kept, 0, freeUnits),
         ticks,
-        run.hasTasks());
+        run.hasTasks(),
+        owed);
   }
 
   /** What a contract's own code frees goes to its way out, before a stranger can take it. */

@@ -84,6 +84,7 @@ record Estate(Hash address, Hash service, Hash heir) {
     Hash payee = payee(cut);
     Transaction paying = new Transaction(cut, service, Hash.ZERO, Cost.ZERO);
     boolean needsDeposit = !cut.assets.isOpen(asset, payee);
+    awaitAnyThaw(cut, asset, payee);
     if (cut.assets.available(asset, address) == 0
         || paying.frozenOnWay(new Stack(asset, 1, address), payee) != null
         || (needsDeposit && !cut.assets.isOnlyABalance(asset, address))) {
@@ -98,6 +99,16 @@ record Estate(Hash address, Hash service, Hash heir) {
       cut.assets.closeWithoutRefund(asset, address);
     }
     return Optional.of(result);
+  }
+
+  /** A thaw of the estate itself changes its own account, and so needs no note. */
+  void awaitAnyThaw(ServiceCut cut, Hash asset, Hash payee) {
+    if (cut.has(OpenEstates.NEED_NO_CALL)
+        && cut.assets.available(asset, address) > 0
+        && cut.assets.isFrozen(asset, payee)) {
+      cut.services.estates.awaitThaw(this, asset, payee);
+      cut.count(3 * Prices.rowTicks(0));
+    }
   }
 
   /** An argument may name any bytes as an address. */

@@ -112,7 +112,7 @@ public final class ServiceCut {
 
   ServiceCut(Services services, long height, long timeMs, World world) {
     this.services = services;
-    this.assets = new AssetCut(services.assets);
+    this.assets = new AssetCut(services.assets, this::nowMs);
     this.storage = new StorageMeter(services.edition);
     this.height = height;
     this.timeMs = timeMs;
@@ -231,9 +231,14 @@ public final class ServiceCut {
     return nowMs;
   }
 
+  /** For a call of some time, once all before it in its lines has run. */
+  public boolean isFrozen(Hash asset, Hash purse, long callMs) {
+    return assets.isFrozen(asset, purse, callMs);
+  }
+
   /** Runs a call or a turn at its time, which only the services of its lines have been kept to. */
   <T> T at(long ownMs, List<Hash> ownLines, Supplier<T> work) {
-    nowMs = ownMs;
+    nowMs = Math.max(ownMs, world.earliestMs());
     lines = ownLines;
     T result = work.get();
     nowMs = timeMs;
@@ -286,10 +291,11 @@ public final class ServiceCut {
 
   /** The same at the time that it was given, once all before it in its lines has run. */
   public Result run(DirectCall call, long callMs, List<Hash> ownLines) {
-    return at(callMs, ownLines, () -> run(call));
+    boolean isOfRules8 = callMs < world.earliestMs();
+    return at(callMs, ownLines, () -> isOfRules8 ? run(call, callMs) : run(call));
   }
 
-  /** Under rules 8, for one that has been queued since an earlier time. */
+  /** For one that rules 8 have queued since an earlier time. */
   public Result run(DirectCall call, long sinceMs) {
     callSinceMs = sinceMs;
     Result result = run(call);
@@ -383,12 +389,26 @@ public final class ServiceCut {
   /**
    * Once it is finished and stored, gives a turn to each estate's account that it or the machine
    * has changed. Returns more records to store.
+   *
+   * @param filled the purses that had no balance before the cut, and have one now
    */
-  public List<Outcome.Change> wakeEstates(List<Progress> ofMachine) {
+  public List<Outcome.Change> wakeEstates(List<Progress> ofMachine, List<Hash> filled) {
     OpenEstates estates = services.estates;
     estatesOnTheWay.forEach(it -> estates.add(it, timeMs));
+    if (has(OpenEstates.NEED_NO_CALL)) {
+      List<Hash> addresses = new ArrayList<>(filled);
+      assets.forEachChanged(
+          before -> {
+            if (before.isEmpty()) {
+              addresses.add(before.purse());
+            } else if (before.isFrozen()) {
+              estates.noteThaw(before.purse(), before.asset(), timeMs);
+            }
+          });
+      estates.addAnyOf(addresses, timeMs);
+    }
     if (!has(Estate.TAKES_EVERY_ASSET) || estates.isEmpty()) {
-      return List.of();
+      return has(OpenEstates.NEED_NO_CALL) ? services.records.flush() : List.of();
     }
     for (int number = 0; number < touched.size(); number++) {
       estates.noteChange(touched.get(number), Stack.TOKEN, timeMs);

@@ -314,7 +314,10 @@ final class Turn {
     Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
     Hash payee = estate.payee(cut);
     transaction.payHeir(Stack.TOKEN, charter.address(), payee);
-    namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), payee));
+    for (Hash asset : namedAssets()) {
+      estate.awaitAnyThaw(cut, asset, payee);
+      transaction.payHeir(asset, charter.address(), payee);
+    }
     new Upgrades(transaction, service).refundLast();
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);

@@ -56,6 +56,11 @@ public interface World {
     return Long.MAX_VALUE;
   }
 
+  /** As {@link tollgate.machine.Elsewhere#earliestMs}. */
+  default long earliestMs() {
+    return 0;
+  }
+
   /** What is left of the capacity. It is negative past that. */
   default long freeBytes() {
     return Tariff.CAPACITY_BYTES_MAX;

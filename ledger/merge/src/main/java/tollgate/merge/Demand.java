@@ -55,7 +55,7 @@ public final class Demand {
     return new Builder(amounts.size()).addAll(amounts).build();
   }
 
-  static long saturatedSum(long a, long b) {
+  public static long saturatedSum(long a, long b) {
     long sum = a + b;
     return sum < 0 ? Long.MAX_VALUE : sum;
   }

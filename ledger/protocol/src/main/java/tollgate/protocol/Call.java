@@ -111,7 +111,10 @@ public final class Call {
       List<Data> arguments = direct.loops().isEmpty() ? List.of() : intent.readArguments();
       boolean fits = direct.loops().isEmpty() || arguments.size() == direct.parameters().size();
       Cost cost = fits ? program.costOf(direct, arguments) : null;
-      return cost == null || cost.work() > ServiceLimits.WORK_MAX ? 0 : workOf(direct, cost);
+      // A number in place of a list counts as that many items, though it be negative.
+      return cost == null || cost.work() < 0 || cost.work() > ServiceLimits.WORK_MAX
+          ? 0
+          : workOf(direct, cost);
     } catch (MalformedException | ArithmeticException _) {
       return 0;
     }

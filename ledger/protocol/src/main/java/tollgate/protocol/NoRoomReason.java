@@ -25,7 +25,7 @@ public enum NoRoomReason {
   /** Too much waits on its open names. */
   CROWDED_NAMES("reading all that waits on the open names"),
 
-  /** The same deployment, signed by other keys, has run or is queued. Do not send it again. */
+  /** The same deployment, signed by other keys, has run. Do not send it again. */
   TWIN("a second run of this deployment"),
 
   /** The same deployment, signed by first keys, has a receipt that may be a refusal. Read that. */

@@ -57,14 +57,14 @@ public sealed interface Refusal {
   record Frozen(Hash asset, Hash purse) implements Refusal {}
 
   /**
-   * The refusal of a deployment whose {@linkplain Intent#bareId twin} has run or is queued.
+   * The refusal of a deployment whose {@linkplain Intent#bareId twin} has run.
    *
    * @param judged that twin's id, if all that is known of it is that it has a receipt
    */
   static Refusal ofTwin(@Nullable Hash judged) {
     return new NoRoom(
         judged == null
-            ? "a second run of this deployment. Signed by other keys, it has run or is queued: do not pay again"
+            ? "a second run of this deployment. Signed by other keys, it has run: do not pay again"
             : "another try at this deployment. Signed by other keys, it has a receipt as "
                 + judged
                 + ": pay again, with a new nonce, only if that is a refusal");

@@ -118,6 +118,16 @@ final class Allowances {
     return balances;
   }
 
+  /** Whether what is left of each is enough for a candidate alone. */
+  boolean cover(Candidate candidate) {
+    return !candidate.call().intent().isLimited()
+        || candidate.demand().amounts().stream()
+            .allMatch(
+                it ->
+                    !has(it.purse())
+                        || it.tokens() <= Objects.requireNonNull(byMeter.get(it.purse())).left());
+  }
+
   /** Why a candidate's key may not sign its program, whatever is left. */
   @Nullable Refusal refusalOf(Candidate candidate) {
     Call call = candidate.call();

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Hash;
@@ -64,9 +65,10 @@ public final class Balances implements Purses {
 
   /**
    * Ends the cut by making its receipts' movements. Debits and credits are added up apart: a purse
-   * must cover all its debits from what it held before the cut.
+   * must cover all its debits from what it held before the cut. Returns those that were empty, and
+   * are not now.
    */
-  public void move(List<Receipt> receipts) {
+  public List<Hash> move(List<Receipt> receipts) {
     int known = purses.size();
     Sums sums = new Sums();
     for (int from = 0; from < receipts.size(); from += Sums.RECEIPTS) {
@@ -76,11 +78,15 @@ public final class Balances implements Purses {
     Hash[] changed = new Hash[purses.size()];
     long[] before = new long[changed.length];
     long[] after = new long[changed.length];
+    List<Hash> filled = new ArrayList<>();
     int count = 0;
     for (int purse = 0; purse < changed.length; purse++) {
       changed[count] = keys[purse];
       before[count] = balances[purse];
       after[count] = Store.moved(balances[purse], sums.debits(purse), sums.credits(purse));
+      if (before[count] == 0 && after[count] > 0) {
+        filled.add(purses.get(purse));
+      }
       count += after[count] == before[count] ? 0 : 1;
     }
     store.setAllAt(
@@ -88,6 +94,7 @@ public final class Balances implements Purses {
         Arrays.copyOf(before, count),
         Arrays.copyOf(after, count),
         workers);
+    return filled;
   }
 
   /** Takes receipts a batch at a time, so that the loads of their purses overlap. */

@@ -3,6 +3,7 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,21 +16,25 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
+import tollgate.state.store.RecordKind;
 
 /**
  * Lets only one run of all <em>twins</em>: deployments that differ just in which keys sign for
- * their accounts, and so share a {@linkplain Intent#bareId bare id}. The first to be accepted or
- * queued claims it, and gives it up again if it is refused.
+ * their accounts, and so share a {@linkplain Intent#bareId bare id}. Any number may wait, and the
+ * first to run spends it.
  *
- * <p>Each claim and each release is one more numbered mark, which is kept as an id is. So a bare id
- * is claimed while it has an odd number of them. A change of keys needs none: its version lets it
- * run only once.
+ * <p>That leaves a mark, which is kept as an id is. Those that wait may outlast their window, so
+ * while any does there is a record too. A change of keys needs neither: its version lets it run
+ * only once.
  */
 final class BareIds {
   static final Gate ARE_KEPT = Gate.since(9);
 
-  /** After so many it stays claimed. */
-  private static final int MARKS_MAX = 15;
+  private enum Mark {
+    SPENT,
+    /** The deployment whose own id it is has a receipt, but never ran. */
+    REFUSED
+  }
 
   private final Books books;
   private final Signers signers;
@@ -39,8 +44,11 @@ final class BareIds {
   /** By id, for those of this cut that may have twins. */
   private final Map<Hash, Hash> bareIds = new HashMap<>();
 
-  private final Map<Hash, Integer> marks = new HashMap<>();
-  private final Set<Hash> examined = new HashSet<>();
+  private final Set<Hash> accepted = new HashSet<>();
+
+  /** Those that this cut has spent, or whose record it has read: true of the latter. */
+  private final Map<Hash, Boolean> spent = new LinkedHashMap<>();
+
   private final List<KeptId> keptForLong = new ArrayList<>();
 
   BareIds(Books books, Signers signers, long timeMs) {
@@ -53,60 +61,68 @@ final class BareIds {
   /**
    * Call it before the cut changes any keys. The other methods pass over one that it has not met.
    */
-  void meet(Call call) {
-    Intent intent = call.intent();
+  void meet(Candidate candidate) {
+    Call call = candidate.call();
     if (areKept
+        && bareIdOf(call) == null
         && (call.concernsOwners() || signers.hasRecordOfAny(call.parties()))
-        && intent.change().isEmpty()) {
-      bareIds.put(call.id(), intent.concernsOwners() ? intent.bareId() : call.id());
+        && call.intent().change().isEmpty()) {
+      Hash bare = call.concernsOwners() ? call.intent().bareId() : call.id();
+      bareIds.put(call.id(), bare);
+      if (candidate.origin() == null && books.store().get(RecordKind.SPENT_ID, bare) != null) {
+        spent.put(bare, true);
+      }
     }
   }
 
-  /**
-   * Why one that has had no receipt yet must not run, if so. It has a tag that all clients read.
-   */
+  /** Why it must not run, if so. It has a tag that all clients read. */
   @Nullable Refusal refusalOf(Candidate candidate) {
     Call call = candidate.call();
     Hash bare = bareIdOf(call);
-    if (bare == null || candidate.waited().isQueued()) {
+    if (bare == null) {
       return null;
     }
     Window window = call.intent().window();
-    int count = marksOf(bare, window);
-    // Until its keys first change, an account signs the bare id itself, and leaves no mark.
-    if ((count == 0 ? !books.isJudged(bare, window) : count % 2 == 0)
-        || books.isJudged(call.id(), window)) {
+    boolean isQueued = candidate.waited().isQueued();
+    if (!isQueued && books.isJudged(call.id(), window)) {
       return null;
     }
-    return Refusal.ofTwin(count == 0 ? bare : null);
+    if (spent.containsKey(bare) || (!isQueued && books.isJudged(idOf(Mark.SPENT, bare), window))) {
+      return Refusal.ofTwin(null);
+    }
+    // Until its keys first change, an account signs the bare id itself, and leaves no mark.
+    boolean mayHaveRun =
+        !isQueued
+            && books.isJudged(bare, window)
+            && !books.isQueued(bare)
+            && !books.isJudged(idOf(Mark.REFUSED, bare), window);
+    return mayHaveRun ? Refusal.ofTwin(bare) : null;
   }
 
-  /** Whether the merge has met a twin of it before, whose fate only the next cut will know. */
+  /** Whether the merge has accepted a twin of it, which the cut may yet have no time for. */
   boolean followsATwin(Call call) {
     Hash bare = bareIdOf(call);
-    return bare != null && !examined.add(bare);
+    return bare != null && accepted.contains(bare);
   }
 
-  /** It is accepted, or queued. */
-  void claim(Call call) {
+  void onAccepted(Call call) {
     Hash bare = bareIdOf(call);
-    if (bare != null && marksOf(bare, call.intent().window()) % 2 == 0) {
-      mark(bare, call);
+    if (bare != null) {
+      accepted.add(bare);
     }
   }
 
-  void onRefused(Candidate candidate) {
-    Call call = candidate.call();
+  void onRun(Call call) {
     Hash bare = bareIdOf(call);
-    if (bare == null) {
-      return;
+    if (bare != null) {
+      spent.put(bare, false);
+      mark(idOf(Mark.SPENT, bare), call);
     }
-    int count = marksOf(bare, call.intent().window());
-    if (count == 0 && bare.equals(call.id())) {
-      mark(bare, call);
-      mark(bare, call);
-    } else if (count % 2 == 1 && count < MARKS_MAX && candidate.waited().isQueued()) {
-      mark(bare, call);
+  }
+
+  void onRefused(Call call) {
+    if (call.id().equals(bareIdOf(call))) {
+      mark(idOf(Mark.REFUSED, call.id()), call);
     }
   }
 
@@ -115,25 +131,28 @@ final class BareIds {
     return keptForLong;
   }
 
+  /** Once the cut has written down all that waits. */
+  void endCut() {
+    spent.forEach(
+        (bare, hasRecord) -> {
+          boolean isAwaited =
+              books.isDelayed(bare)
+                  || books.queue().hasTwinOf(bare)
+                  || books.delayed().hasTwinOf(bare);
+          if (isAwaited && !hasRecord) {
+            books.store().put(RecordKind.SPENT_ID, bare, new byte[] {1});
+          } else if (hasRecord && !isAwaited) {
+            books.store().remove(RecordKind.SPENT_ID, bare);
+          }
+        });
+  }
+
   private @Nullable Hash bareIdOf(Call call) {
     return bareIds.isEmpty() ? null : bareIds.get(call.id());
   }
 
-  private int marksOf(Hash bare, Window window) {
-    return marks.computeIfAbsent(
-        bare,
-        _ -> {
-          int count = 0;
-          while (count < MARKS_MAX && books.isJudged(markOf(bare, count), window)) {
-            count++;
-          }
-          return count;
-        });
-  }
-
-  private void mark(Hash bare, Call call) {
+  private void mark(Hash mark, Call call) {
     Window window = call.intent().window();
-    Hash mark = markOf(bare, marks.merge(bare, 1, Integer::sum) - 1);
     if (window.takesDepositAt(timeMs)) {
       keptForLong.add(new KeptId(mark, window.judgedUntilMs(), call.payer(), 0));
     } else {
@@ -141,7 +160,7 @@ final class BareIds {
     }
   }
 
-  private static Hash markOf(Hash bare, int number) {
-    return new Encoder().text("mark").hash(bare).nat(number).digest();
+  private static Hash idOf(Mark mark, Hash bare) {
+    return new Encoder().text("mark").hash(bare).tag(mark).digest();
   }
 }

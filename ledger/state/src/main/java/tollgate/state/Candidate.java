@@ -121,11 +121,7 @@ record Candidate(
     if (!call.hasCeiling()) {
       return null;
     }
-    // It put up the deposit for its id when it was queued.
-    boolean hasKeptId =
-        waited.isQueued() && call.intent().window().takesDepositAt(waited.sinceMs());
-    long earlier = hasKeptId ? tariff.tokensFor(KeptId.UNITS) : 0;
-    long tokens = Math.max(demand.tokens(0), demand.tokens(0) + earlier);
+    long tokens = askedOfPayer(tariff);
     return call.intent().letsPayerPutUp(tokens)
         ? null
         : new Refusal.NoRoom(
@@ -133,6 +129,19 @@ record Candidate(
                 + tokens
                 + " tokens that this asks of its payer under the signed ceiling of "
                 + call.intent().ceiling().orElseThrow());
+  }
+
+  /** With the deposit for its id, which it put up when it was queued. */
+  long askedOfPayer(Tariff tariff) {
+    boolean hasKeptId =
+        waited.isQueued() && call.intent().window().takesDepositAt(waited.sinceMs());
+    long earlier = hasKeptId ? tariff.tokensFor(KeptId.UNITS) : 0;
+    return Math.max(demand.tokens(0), demand.tokens(0) + earlier);
+  }
+
+  Candidate with(Deposit other) {
+    return new Candidate(
+        call, need, ready, imports, other, Pricing.demandOf(call, other.tokens()), waited, origin);
   }
 
   int lane() {

@@ -61,7 +61,7 @@ final class CutRun {
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     boolean keepsOrder = books.has(Clock.KEEPS_ORDER);
     if (keepsOrder) {
-      Queueing.adopt(books, pricing, bareIds);
+      Adoption.adoptQueue(books, pricing, previousTimeMs);
     }
     QueueTurn turn = new QueueTurn(books, cut, pricing);
     delayed.addAll(turn.candidates());
@@ -79,6 +79,9 @@ final class CutRun {
     Lineup lineup = keepsOrder ? new Lineup(books, turn.candidates(), cut.timeMs()) : null;
     CutStanding standing =
         new CutStanding(books, pricing, draws, allowances, room, bareIds, lineup, cut.timeMs());
+    if (lineup != null && books.queue().size() > 0) {
+      order.replaceAll(it -> standing.earmarks().withinItsMeans(it, books.machine().tariff()));
+    }
     List<Ruling> rulings =
         allowances.explained(draws.explained(Merge.judge(order, cut.timeMs(), standing)));
     Merged merged =
@@ -102,10 +105,9 @@ final class CutRun {
                     verdicts,
                     new Queueing(merged, lineup, verdicts, signers, bareIds))
                 .run(workers);
-    direct.wakeEstates(outcome.progress(), workers);
 
     List<Receipt> receipts = receipts(direct.progressWith(outcome.progress()));
-    writeDown(receipts, outcome.changes());
+    writeDown(receipts, outcome);
     return new RunCut(
         books.store(),
         workers,
@@ -129,8 +131,8 @@ final class CutRun {
     long timeMs = place != null && place.isKept() ? place.arrival().timeMs() : cut.timeMs();
     Optional<String> lack =
         signers.lackIn(waiting.call().intent(), waiting.call().parties(), timeMs);
+    bareIds.meet(waiting);
     if (lack.isPresent() && waiting.waited().isQueued()) {
-      bareIds.meet(waiting.call());
       verdicts.noteRefusal(waiting, Signers.refusalFor(lack.get()));
     } else if (lack.isPresent()) {
       books.delayed().remove(waiting.id());
@@ -207,9 +209,11 @@ final class CutRun {
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
-  private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
-    pricing.balances().move(receipts);
-    Books.machineRecords(books.store()).write(changes, workers);
+  private void writeDown(List<Receipt> receipts, Outcome outcome) {
+    List<Hash> filled = pricing.balances().move(receipts);
+    direct.wakeEstates(outcome.progress(), filled, workers);
+    Books.machineRecords(books.store()).write(outcome.changes(), workers);
+    bareIds.endCut();
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }

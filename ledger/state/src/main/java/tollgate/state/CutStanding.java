@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -95,6 +96,10 @@ final class CutStanding implements LedgerView<Candidate> {
     return this;
   }
 
+  Earmarks earmarks() {
+    return earmarks;
+  }
+
   @Override
   public boolean isJudged(Candidate candidate) {
     return !candidate.waited().isQueued() && books.isJudged(candidate.call());
@@ -124,7 +129,7 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public Ruling examine(Candidate candidate) {
-    bareIds.meet(candidate.call());
+    bareIds.meet(candidate);
     Refusal twin = bareIds.refusalOf(candidate);
     if (twin != null) {
       return refuse(twin);
@@ -143,21 +148,21 @@ final class CutStanding implements LedgerView<Candidate> {
     if (beyondKey != null) {
       return refuse(beyondKey);
     }
-    Refusal frozen = draws.refusalOf(candidate);
+    // Behind its issuer's calls, only its turn can tell.
+    Refusal frozen =
+        lineup != null && lineup.followsAnIssuer(candidate) ? null : draws.refusalOf(candidate);
     if (frozen != null) {
       return refuse(frozen);
     }
-    if (lineup != null
-        && Earmarks.mayFund(books.queue(), candidate.call())
-        && !lineup.isPlaced(candidate)
-        && earmarks.isOverdrawn(candidate)) {
-      // The merge would refuse it, were it delayed.
-      reasons.put(candidate.id(), Reason.EARMARKS);
-      return Ruling.Plain.CROWDED_OUT;
+    if (mayYetBeFunded(candidate) && earmarks.isOverdrawn(candidate)) {
+      return awaitFunds(candidate);
     }
-    // Nor may it wait for funds in the merge's way, which has later ones on its purse wait too.
     if (lineup != null && earmarks.standInTheWayOf(candidate)) {
-      return delayFor(earmarks.isOverdrawn(candidate) ? Reason.SENDER : Reason.EARMARKS, candidate);
+      if (earmarks.isOverdrawn(candidate)) {
+        return delayFor(Reason.SENDER, candidate);
+      }
+      earmarks.onWaiting(candidate);
+      return delayFor(Reason.FUNDS, candidate);
     }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
       return delayFor(Reason.LOOK_UP, candidate);
@@ -221,11 +226,27 @@ final class CutStanding implements LedgerView<Candidate> {
     if (lineup == null || !reason.keepsPlace()) {
       return DELAY;
     }
-    // The merge then rules on its funds, as it would with no queue.
     if (!lineup.isPlaced(candidate) && earmarks.isOverdrawn(candidate)) {
-      return delayFor(Reason.SENDER, candidate);
+      // The merge otherwise rules on its funds, as it would with no queue.
+      return mayYetBeFunded(candidate) ? awaitFunds(candidate) : delayFor(Reason.SENDER, candidate);
     }
+    earmarks.onWaiting(candidate);
     lineup.onStopped(candidate);
+    return Ruling.Plain.CROWDED_OUT;
+  }
+
+  /** No one knows what a queued deployment will pay, or to whom. But none adds to an allowance. */
+  private boolean mayYetBeFunded(Candidate candidate) {
+    return lineup != null && lineup.followsAny(candidate) && allowances.cover(candidate);
+  }
+
+  /** Not among the delayed, where the merge would refuse it. */
+  private Ruling awaitFunds(Candidate overdrawn) {
+    boolean keepsPlace = !Earmarks.bind(overdrawn.call());
+    reasons.put(overdrawn.id(), keepsPlace ? Reason.TURN : Reason.FUNDS);
+    if (keepsPlace) {
+      Objects.requireNonNull(lineup).onStopped(overdrawn);
+    }
     return Ruling.Plain.CROWDED_OUT;
   }
 
@@ -292,6 +313,7 @@ final class CutStanding implements LedgerView<Candidate> {
     openNames.onAccepted(candidate);
     reserved.onAccepted(candidate);
     room.onAccepted(candidate);
+    bareIds.onAccepted(candidate.call());
     if (lineup != null) {
       earmarks.onAccepted(candidate);
       lineup.onAccepted(candidate, room.isWayOut(candidate));
@@ -351,7 +373,7 @@ final class CutStanding implements LedgerView<Candidate> {
     }
     pricing.imports().onMissingFor(importer.id());
     return timeMs - importer.waited().sinceMs() < IMPORT_WAIT_MS_MAX
-        ? DELAY
+        ? delayFor(lineup == null ? Reason.SENDER : Reason.PUBLISHER, importer)
         : refuse(new Refusal.ImportMissing(importOf(importer, index)));
   }
 

@@ -61,6 +61,8 @@ final class DelayedQueue {
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
 
+  private final WaitingTwins twins = new WaitingTwins();
+
   DelayedQueue(Store store) {
     this.store = store;
   }
@@ -71,6 +73,10 @@ final class DelayedQueue {
 
   boolean contains(Hash id) {
     return queue.containsKey(id);
+  }
+
+  boolean hasTwinOf(Hash bareId) {
+    return twins.has(bareId);
   }
 
   int size() {
@@ -136,7 +142,7 @@ final class DelayedQueue {
 
   private void put(Waiting waiting) {
     Call call = waiting.call();
-    queue.put(call.id(), waiting);
+    list(waiting);
     Encoder out = new Encoder(2048);
     out.nat(waiting.height()).nat(waiting.position()).nat(waiting.sinceMs());
     call.intent().encode(out).bytes(call.program().bytes());
@@ -150,8 +156,14 @@ final class DelayedQueue {
     store.put(RecordKind.DELAYED, call.id(), out.toArray());
   }
 
+  private void list(Waiting waiting) {
+    queue.put(waiting.call().id(), waiting);
+    twins.add(waiting.call().id(), waiting.call().intent());
+  }
+
   void remove(Hash id) {
     queue.remove(id);
+    twins.remove(id);
     store.remove(RecordKind.DELAYED, id);
   }
 
@@ -162,7 +174,7 @@ final class DelayedQueue {
     records.stream()
         .map(record -> Decoder.whole(record, in -> decode(in, checker, machine)))
         .sorted(Comparator.comparingLong(Waiting::height).thenComparingInt(Waiting::position))
-        .forEachOrdered(waiting -> queue.put(waiting.call().id(), waiting));
+        .forEachOrdered(this::list);
   }
 
   private static Waiting decode(

@@ -29,6 +29,7 @@ import tollgate.machine.value.Fault;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
+import tollgate.protocol.Refusal;
 import tollgate.runtime.DirectCall;
 import tollgate.runtime.Letter;
 import tollgate.runtime.Result;
@@ -71,6 +72,7 @@ final class DirectCalls implements Elsewhere {
   private long ticksMax;
   private long delayedTicksMax;
   private @Nullable Lineup lineup;
+  private long earliestMs;
   private int sureStarts = -1;
   private long plainSinceMs = Long.MAX_VALUE;
   private boolean hasOverrun;
@@ -142,6 +144,11 @@ final class DirectCalls implements Elsewhere {
     }
 
     @Override
+    public long earliestMs() {
+      return earliestMs;
+    }
+
+    @Override
     public boolean mustWaitToSend(Hash service) {
       return books.machine().isSwamped(service);
     }
@@ -160,6 +167,7 @@ final class DirectCalls implements Elsewhere {
   /** Runs what is due, before so many candidates. Rules 8 and earlier have no lineup. */
   void begin(int candidates, long priorTicks, long elapsedMs, @Nullable Lineup ofCut) {
     lineup = ofCut;
+    earliestMs = ofCut == null ? 0 : Adoption.timeMs(books);
     cut.expect(candidates);
     cut.countStorage(isCold, fullTicks, elapsedMs);
     cut.runDue(fullTicks / DUE_SHARE, timeMs - elapsedMs).forEach(result -> due.add(noted(result)));
@@ -194,6 +202,16 @@ final class DirectCalls implements Elsewhere {
           .computeIfAbsent(calls.getLast().progress().deployment(), _ -> new ArrayList<>())
           .add(turn.progress());
     }
+  }
+
+  /** Why a call may not draw its assets, once all before it in its lines has run. */
+  @Nullable Refusal refusalByFreeze(Candidate candidate, long callMs) {
+    for (Instance.AssetClaim claim : candidate.call().instance().assetDemand()) {
+      if (cut.isFrozen(claim.asset(), claim.purse(), callMs)) {
+        return new Refusal.Frozen(claim.asset(), claim.purse());
+      }
+    }
+    return null;
   }
 
   /** Runs a direct call at its time. It has no lines while nothing is queued. */
@@ -337,8 +355,8 @@ final class DirectCalls implements Elsewhere {
   }
 
   /** After the machine's part, since that too can send money home to an ended service. */
-  void wakeEstates(List<Progress> ofMachine, Workers workers) {
-    List<Outcome.Change> changes = cut.wakeEstates(ofMachine);
+  void wakeEstates(List<Progress> ofMachine, List<Hash> filled, Workers workers) {
+    List<Outcome.Change> changes = cut.wakeEstates(ofMachine, filled);
     if (!changes.isEmpty()) {
       Books.serviceRecords(books.store()).write(changes, workers);
     }
@@ -436,6 +454,11 @@ final class DirectCalls implements Elsewhere {
   @Override
   public long awaitedSinceMs() {
     return plainSinceMs;
+  }
+
+  @Override
+  public long earliestMs() {
+    return earliestMs;
   }
 
   @Override

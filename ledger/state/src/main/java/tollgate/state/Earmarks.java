@@ -2,27 +2,39 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.machine.KeptId;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
-import tollgate.protocol.Intent;
+import tollgate.protocol.Role;
 
 /**
- * Keeps one merge from spending what queued deployments need. Each that has a place has its demand
- * earmarked in its purses, accounts and allowances. The money stays there, but a later deployment
- * that needs it too waits, as it would for one that is running.
+ * Keeps one merge from spending what earlier deployments wait to spend. Each that has a place has
+ * its demand earmarked in its purses, accounts and allowances, and never needs more than that. The
+ * money stays there, but a later deployment that needs it too waits, and is not passed in its turn.
  */
 final class Earmarks {
   private final FinalQueue queue;
   private final ToLongFunction<Hash> balances;
 
-  /** What is neither earmarked nor accepted, of the purses that have earmarks. */
-  private final Map<Hash, Long> free = new HashMap<>();
+  /** What this merge's candidates have spoken for beyond their earmarks. */
+  private final Map<Hash, Long> taken = new HashMap<>();
+
+  /** The part of that which is for those that it has told to wait. */
+  private final Map<Hash, Long> awaited = new HashMap<>();
+
+  /** The whole demands that it has accepted, though the cut may have no time for them. */
+  private final Map<Hash, Long> accepted = new HashMap<>();
+
+  private final Set<Hash> repriced = new HashSet<>();
 
   Earmarks(FinalQueue queue, ToLongFunction<Hash> balances) {
     this.queue = queue;
@@ -43,37 +55,39 @@ final class Earmarks {
   }
 
   /**
-   * Whether earmarks bind a call. A change of keys that the account pays for is free of them, or a
-   * thief could hold it off with the very calls that it would stop.
+   * Whether a lack of funds can cost a call its place. An account's own change of keys never waits
+   * for an earmark, whoever pays, or a thief could hold it off with the very calls that it would
+   * stop. Nor does it leave its line, or a guardian's {@code finish} could pass it.
    */
   static boolean bind(Call call) {
-    Intent intent = call.intent();
-    return intent.change().isEmpty()
-        || !intent.purses().getFirst().policy().keys().contains(intent.signers().getFirst());
+    return call.intent().change().isEmpty() || call.intent().role() == Role.GUARDIANS;
   }
 
-  /** Whether its payer has a call with a place, which may bring in what this one lacks. */
-  static boolean mayFund(FinalQueue queue, Call call) {
-    return queue.size() > 0 && queue.earmarked(call.payer()) > 0 && !call.intent().isLimited();
-  }
-
-  /** Whether one of its purses is short, whatever is earmarked. */
+  /**
+   * Whether one of its purses is short, whatever is earmarked. For one that earmarks do not bind,
+   * that is beside what the merge has accepted, for which it would otherwise be delayed.
+   */
   boolean isOverdrawn(Candidate candidate) {
     Demand demand = candidate.demand();
     for (int part = 0; part < demand.size(); part++) {
-      if (demand.tokens(part) > balances.applyAsLong(demand.purse(part))) {
+      Hash purse = demand.purse(part);
+      long gone = bind(candidate.call()) ? 0 : accepted.getOrDefault(purse, 0L);
+      if (demand.tokens(part) > balances.applyAsLong(purse) - gone) {
         return true;
       }
     }
     return false;
   }
 
-  /** Whether it would need what others have earmarked. */
+  /** Whether it would need what others wait to spend. */
   boolean standInTheWayOf(Candidate candidate) {
     Demand demand = candidate.demand();
     for (int part = 0; queue.size() > 0 && part < demand.size(); part++) {
       Hash purse = demand.purse(part);
-      long more = queue.earmarked(purse) == 0 ? 0 : beyondItsOwn(candidate, part);
+      long more =
+          queue.earmarked(purse) > 0 || awaited.containsKey(purse)
+              ? beyondItsOwn(candidate, part)
+              : 0;
       if (more > 0 && more > freeIn(purse)) {
         return bind(candidate.call());
       }
@@ -81,25 +95,76 @@ final class Earmarks {
     return false;
   }
 
+  /**
+   * A plain deposit can rise while its call waits, as when a payee's purse closes. One with a place
+   * puts up only as much of that as its purse has free and its ceiling allows, or its sender could
+   * call it off. Its run may then outgrow its deposit. Ask before the merge begins.
+   */
+  Candidate withinItsMeans(Candidate candidate, Tariff tariff) {
+    Ticket ticket = ticketOf(candidate);
+    Demand demand = candidate.demand();
+    if (ticket == null || ticket.earmarks().isEmpty() || beyondItsOwn(candidate, 0) <= 0) {
+      return candidate;
+    }
+    long ceiling = candidate.call().intent().ceiling().orElse(Long.MAX_VALUE);
+    long lack = candidate.askedOfPayer(tariff) - ceiling;
+    for (int part = 0; part < demand.size(); part++) {
+      lack = Math.max(lack, beyondItsOwn(candidate, part) - freeIn(demand.purse(part)));
+    }
+    long tokens = Math.clamp(lack, 0, beyondItsOwn(candidate, 0));
+    Candidate within = candidate.with(candidate.deposit().less(tokens, tariff));
+    addTo(taken, within);
+    repriced.add(within.id());
+    return within;
+  }
+
   void onAccepted(Candidate candidate) {
+    addTo(taken, candidate);
     Demand demand = candidate.demand();
     for (int part = 0; queue.size() > 0 && part < demand.size(); part++) {
-      Hash purse = demand.purse(part);
-      long more = queue.earmarked(purse) == 0 ? 0 : beyondItsOwn(candidate, part);
+      accepted.merge(demand.purse(part), demand.tokens(part), Long::sum);
+    }
+  }
+
+  /** For one that its purses cover, and that waits for something earlier. */
+  void onWaiting(Candidate candidate) {
+    addTo(taken, candidate);
+    addTo(awaited, candidate);
+  }
+
+  /** What those that wait with no earmark are to spend of a purse. */
+  long awaitedIn(Hash purse) {
+    return awaited.getOrDefault(purse, 0L);
+  }
+
+  private void addTo(Map<Hash, Long> sums, Candidate candidate) {
+    Demand demand = candidate.demand();
+    for (int part = 0; queue.size() > 0 && part < demand.size(); part++) {
+      long more = beyondItsOwn(candidate, part);
       if (more > 0) {
-        free.put(purse, freeIn(purse) - more);
+        sums.merge(demand.purse(part), more, Demand::saturatedSum);
       }
     }
   }
 
   private long freeIn(Hash purse) {
-    return free.computeIfAbsent(purse, it -> balances.applyAsLong(it) - queue.earmarked(it));
+    long spokenFor = Demand.saturatedSum(queue.earmarked(purse), taken.getOrDefault(purse, 0L));
+    return Math.max(0, balances.applyAsLong(purse) - spokenFor);
   }
 
   private long beyondItsOwn(Candidate candidate, int part) {
+    Ticket ticket = ticketOf(candidate);
+    long tokens = candidate.demand().tokens(part);
+    if (ticket == null) {
+      return tokens;
+    }
+    return repriced.contains(candidate.id())
+        ? 0
+        : tokens - ticket.earmarkIn(candidate.demand().purse(part));
+  }
+
+  private @Nullable Ticket ticketOf(Candidate candidate) {
     FinalQueue.Place place = candidate.origin() == null ? queue.placeOf(candidate.id()) : null;
-    Ticket ticket = place == null ? null : place.ticket();
-    long own = ticket == null ? 0 : ticket.earmarkIn(candidate.demand().purse(part));
-    return candidate.demand().tokens(part) - own;
+    return place == null ? null : place.ticket();
   }
 }

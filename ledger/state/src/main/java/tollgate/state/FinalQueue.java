@@ -75,6 +75,11 @@ final class FinalQueue {
       return ticket != null && ticket.keepsPlace();
     }
 
+    /** As {@link Touches#ownLinesOf}. */
+    List<Hash> ownLines() {
+      return ticket == null ? holds : holds.subList(0, holds.size() - ticket.followed());
+    }
+
     @Override
     public boolean equals(Object other) {
       return other instanceof Place place && id.equals(place.id);
@@ -96,6 +101,7 @@ final class FinalQueue {
   private final NavigableMap<Integer, NavigableSet<Place>> byLane = new TreeMap<>();
   private final Map<Sender, NavigableSet<Place>> bySender = new HashMap<>();
   private final Lines lines = new Lines();
+  private final WaitingTwins twins = new WaitingTwins();
   private final Map<Hash, Tally> ofPayer = new HashMap<>();
   private final Map<Integer, Tally> ofLane = new HashMap<>();
   private final Map<Hash, Long> earmarked = new HashMap<>();
@@ -136,6 +142,10 @@ final class FinalQueue {
   /** What queued deployments need of a purse: see {@link Earmarks}. */
   long earmarked(Hash purse) {
     return earmarked.getOrDefault(purse, 0L);
+  }
+
+  boolean hasTwinOf(Hash bareId) {
+    return twins.has(bareId);
   }
 
   boolean hasChangesOfKeys() {
@@ -197,6 +207,7 @@ final class FinalQueue {
   private void add(Call call, Place place) {
     programs.keep(call.program(), place.arrival().lane());
     programs.addUser(call.program().hash(), place.arrival().lane());
+    twins.add(call.id(), call.intent());
     write(place, call.intent());
   }
 
@@ -234,6 +245,7 @@ final class FinalQueue {
     Place place = Objects.requireNonNull(byId.get(id));
     unlist(place);
     programs.removeUser(place.program(), place.arrival().lane());
+    twins.remove(id);
     store.remove(RecordKind.QUEUED, id);
   }
 
@@ -283,6 +295,7 @@ final class FinalQueue {
     boolean holds = in.bool();
     Hash payer = Parties.of(intent).payer();
     programs.addUser(intent.program(), arrival.lane());
+    twins.add(intent.id(), intent);
     list(
         in.remaining() == 0
             ? placeOf(intent, payer, reached, arrival, round, holds)

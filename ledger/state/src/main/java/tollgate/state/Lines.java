@@ -34,6 +34,7 @@ final class Lines {
   private final NavigableSet<Place> readyByAge = new TreeSet<>(FinalQueue.BY_ARRIVAL);
 
   private final Map<Hash, Long> ticksByLine = new HashMap<>();
+  private final Map<Hash, Integer> callersByLine = new HashMap<>();
   private final Set<Hash> longLines = new HashSet<>();
   private long ticks;
 
@@ -44,6 +45,11 @@ final class Lines {
 
   long ticksIn(Hash line) {
     return ticksByLine.getOrDefault(line, 0L);
+  }
+
+  /** Whether any stands in a line that does not only follow it. */
+  boolean hasCallersOf(Hash line) {
+    return callersByLine.containsKey(line);
   }
 
   /** As {@link QueueLoad#ticksByLine}. */
@@ -103,6 +109,9 @@ final class Lines {
     Ticket ticket = place.ticket();
     if (ticket != null) {
       ticks += sign * ticket.ticks();
+      for (Hash line : place.ownLines()) {
+        callersByLine.merge(line, sign, (a, b) -> a + b == 0 ? null : a + b);
+      }
       for (Hash line : place.holds()) {
         ticksByLine.merge(line, sign * ticket.ticks(), (a, b) -> a + b == 0 ? null : a + b);
         if (ticksIn(line) >= QueueLoad.LONG_LINE_TICKS) {

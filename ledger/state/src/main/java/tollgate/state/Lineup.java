@@ -86,6 +86,18 @@ final class Lineup {
             .anyMatch(it -> queue.heldSinceMs(Touches.lineOfAccount(it)) < timeOf(candidate));
   }
 
+  /** Whether anything that has a place was final before it. */
+  boolean followsAny(Candidate candidate) {
+    return queue.size() > 0 && awaitedSinceMs() < candidate.waited().sinceMs();
+  }
+
+  /** Whether it stands in the line of a service that may freeze or thaw what it draws. */
+  boolean followsAnIssuer(Candidate candidate) {
+    return queue.size() > 0
+        && touches.issuersOf(candidate.call()).stream()
+            .anyMatch(it -> !queue.lines().of(it).isEmpty() && linesOf(candidate).contains(it));
+  }
+
   /** For the merge: whether something before it in one of its lines will not run in this cut. */
   boolean isBehind(Candidate candidate) {
     if (queue.size() > 0 && !isPlaced(candidate)) {

@@ -115,7 +115,7 @@ final class Pricing {
         call, need, ready, wanted, deposit, demandOf(call, deposit.tokens()), waited, origin);
   }
 
-  private static Demand demandOf(Call call, long depositTokens) {
+  static Demand demandOf(Call call, long depositTokens) {
     List<Instance.Claim> claims = call.instance().demand();
     Demand.Builder demand = new Demand.Builder(claims.size());
     for (int i = 0; i < claims.size(); i++) {

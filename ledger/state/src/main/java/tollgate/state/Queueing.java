@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import tollgate.codec.Hash;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Refusal;
@@ -16,6 +16,8 @@ import tollgate.protocol.Refusal;
  * if its purses cover it beside what they have queued already.
  */
 final class Queueing {
+  private record Spot(List<Hash> lines, Ticket ticket) {}
+
   private final Merged merged;
   private final Books books;
   private final Lineup lineup;
@@ -29,8 +31,8 @@ final class Queueing {
 
   private final Map<Hash, Long> balancesOfSurplus = new HashMap<>();
 
-  /** Those of them that the merge would have refused for their funds. */
-  private final Map<Hash, Refusal> overdrawn = new HashMap<>();
+  /** Those of them that the merge would have refused for their keys or funds. */
+  private final Map<Hash, Refusal> refusals = new HashMap<>();
 
   private int arrivals;
 
@@ -48,32 +50,17 @@ final class Queueing {
     }
   }
 
-  /** Puts what rules 8 left in the queue into its lines, with the times that it came at. */
-  static void adopt(Books books, Pricing pricing, BareIds bareIds) {
-    FinalQueue queue = books.queue();
-    Touches touches = new Touches(books);
-    Tickets tickets = new Tickets(books, pricing.imports());
-    Map<Hash, VerifiedProgram> programs = new HashMap<>();
-    for (FinalQueue.Place place : queue.withoutTickets()) {
-      VerifiedProgram program = programs.computeIfAbsent(place.program(), queue::program);
-      Call call = Call.of(queue.intentAt(place), program).orThrow();
-      queue.change(call, touches.linesOf(call), tickets.adopted(call));
-      bareIds.meet(call);
-      bareIds.claim(call);
-    }
-  }
-
   /** The cut has no time to load their imports, so the deposits leave out what those may add. */
   private void priceSurplus(Signers signers) {
     Pricing pricing = merged.pricing();
     long timeMs = merged.cut().timeMs();
     for (Entries.Surplus entry : merged.surplus()) {
       Call call = entry.call();
-      bareIds.meet(call);
       surplus.add(
           pricing.candidate(
               call, pricing.needOf(call), List.of(), Candidate.Wait.none(timeMs), entry.origin()));
     }
+    surplus.forEach(bareIds::meet);
     List<Hash> purses =
         surplus.stream()
             .flatMap(it -> it.demand().amounts().stream())
@@ -87,16 +74,20 @@ final class Queueing {
       balancesOfSurplus.put(purses.get(i), balances[i]);
     }
     for (Candidate candidate : surplus) {
+      Refusal beyondKey = allowances.refusalOf(candidate);
+      if (beyondKey != null) {
+        refusals.put(candidate.id(), beyondKey);
+      }
+      boolean mayYetBeFunded = lineup.followsAny(candidate) && allowances.cover(candidate);
       for (Amount part : candidate.demand().amounts()) {
         Hash purse = part.purse();
         long balance = balancesOfSurplus.getOrDefault(purse, 0L);
         boolean isOfTokens = !draws.has(purse) && !allowances.has(purse);
         long running =
             part.tokens() > balance && isOfTokens ? books.machine().heldByRunning(purse) : 0;
-        if (part.tokens() - balance > running
-            && !Earmarks.mayFund(books.queue(), candidate.call())) {
+        if (part.tokens() - balance > running && !mayYetBeFunded) {
           Refusal refusal = new Refusal.ShortOfFunds(purse, part.tokens(), balance, running);
-          overdrawn.putIfAbsent(candidate.id(), allowances.explain(draws.explain(refusal)));
+          refusals.putIfAbsent(candidate.id(), allowances.explain(draws.explain(refusal)));
         }
       }
     }
@@ -108,39 +99,48 @@ final class Queueing {
       Entries.Surplus entry = merged.surplus().get(i);
       Candidate candidate = surplus.get(i);
       if (!verdicts.dropIfCopy(entry) && bind(candidate, entry.origin(), true, remainders)) {
-        add(candidate, true, it -> balancesOfSurplus.getOrDefault(it, 0L), remainders);
+        add(candidate, spotFor(candidate, this::leftToSurplus, remainders));
       }
     }
+  }
+
+  private long leftToSurplus(Hash purse) {
+    long awaited = merged.standing().earmarks().awaitedIn(purse);
+    return Math.max(0, balancesOfSurplus.getOrDefault(purse, 0L) - awaited);
   }
 
   /** One that has no place yet, or has lost it, takes the last in its lines. */
   void keepWaiting(Candidate candidate, boolean keepsPlace, Remainders remainders) {
     Call call = candidate.call();
     Candidate.Origin origin = candidate.origin();
-    ToLongFunction<Hash> balances = merged.standing()::balanceOf;
+    Supplier<Spot> spot =
+        () ->
+            keepsPlace ? spotFor(candidate, merged.standing()::balanceOf, remainders) : aside(call);
     if (origin != null) {
       if (bind(candidate, origin, keepsPlace, remainders)) {
-        add(candidate, keepsPlace, balances, remainders);
+        add(candidate, spot.get());
       }
     } else if (!books.queue().contains(call.id())) {
-      if (keepsPlace && verdicts.bindDelayed(candidate, remainders)) {
+      if (verdicts.bindDelayed(candidate, remainders) && keepsPlace) {
         books.delayed().remove(call.id());
-        add(candidate, true, balances, remainders);
+        add(candidate, spot.get());
       }
-    } else if (!keepsPlace) {
-      if (!verdicts.refuseIfBlockedForLong(candidate, remainders)) {
-        books.queue().change(call, List.of(), tickets.withoutPlace(call));
+    } else if (!keepsPlace || !lineup.isPlaced(candidate)) {
+      books.queue().change(call, List.of(), tickets.withoutPlace(call));
+      Spot next = spot.get();
+      if (next.ticket().keepsPlace()) {
+        books.queue().remove(call.id());
+        add(candidate, next);
+      } else {
+        verdicts.refuseIfBlockedForLong(candidate, remainders);
       }
-    } else if (!lineup.isPlaced(candidate)) {
-      books.queue().remove(call.id());
-      add(candidate, true, balances, remainders);
     }
   }
 
   private boolean bind(
       Candidate candidate, Candidate.Origin origin, boolean keepsPlace, Remainders remainders) {
     Refusal twin = bareIds.refusalOf(candidate);
-    Refusal refusal = twin != null ? twin : overdrawn.get(candidate.id());
+    Refusal refusal = twin != null ? twin : refusals.get(candidate.id());
     if (refusal != null) {
       verdicts.refuse(candidate, refusal, remainders);
       return false;
@@ -148,27 +148,31 @@ final class Queueing {
     return verdicts.bindOrDrop(candidate.call(), origin, !keepsPlace, remainders);
   }
 
-  private void add(
-      Candidate candidate, boolean mayKeepPlace, ToLongFunction<Hash> balances, Remainders left) {
+  /** For one that may have a place, if its purses cover it and it is not shut out. */
+  private Spot spotFor(Candidate candidate, ToLongFunction<Hash> balances, Remainders left) {
     Call call = candidate.call();
     List<Amount> earmarks = Earmarks.of(candidate);
-    boolean keepsPlace =
-        mayKeepPlace
-            && earmarks.stream()
-                .allMatch(
-                    it ->
-                        it.tokens()
-                            <= left.leftFor(call, it.purse(), balances.applyAsLong(it.purse())));
-    List<Hash> lines = keepsPlace ? touches.linesOf(call) : List.of();
-    Ticket ticket =
-        keepsPlace ? tickets.inLines(call, lines, earmarks) : tickets.withoutPlace(call);
+    for (Amount part : Earmarks.bind(call) ? earmarks : List.<Amount>of()) {
+      if (part.tokens() > left.leftFor(call, part.purse(), balances.applyAsLong(part.purse()))) {
+        return aside(call);
+      }
+    }
+    List<Hash> lines = touches.linesOf(call);
+    int followed = call.drawsAssets() ? lines.size() - touches.ownLinesOf(call).size() : 0;
+    Ticket ticket = tickets.inLines(call, lines, followed, earmarks);
+    return new Spot(ticket.keepsPlace() ? lines : List.of(), ticket);
+  }
+
+  private Spot aside(Call call) {
+    return new Spot(List.of(), tickets.withoutPlace(call));
+  }
+
+  /** One that gets no place goes on counting its wait from when that began. */
+  private void add(Candidate candidate, Spot spot) {
     CheckedCut cut = merged.cut();
-    books
-        .queue()
-        .add(
-            call,
-            ticket.keepsPlace() ? lines : List.of(),
-            ticket,
-            new FinalQueue.Arrival(candidate.lane(), cut.height(), cut.timeMs(), arrivals++));
+    long sinceMs = spot.ticket().keepsPlace() ? cut.timeMs() : candidate.waited().sinceMs();
+    FinalQueue.Arrival arrival =
+        new FinalQueue.Arrival(candidate.lane(), cut.height(), sinceMs, arrivals++);
+    books.queue().add(candidate.call(), spot.lines(), spot.ticket(), arrival);
   }
 }

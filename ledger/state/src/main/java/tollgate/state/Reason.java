@@ -17,13 +17,16 @@ enum Reason {
   /** Long runs have the room that it needs, or its payer has too many of them. */
   ROOM(Keeps.ID),
 
-  /** What it imports was final no earlier than itself, or long ago, and has yet to run. */
+  /**
+   * What it imports has yet to run, and was final no earlier than itself, or long ago, or never.
+   */
   PUBLISHER(Keeps.ID),
-
-  /** Queued deployments have earmarked the money that it needs, or may bring it in. */
-  EARMARKS(Keeps.ID),
-
-  /** Its purses are short for now, what it imports is not final, or a twin is being judged. */
+  /** Earlier deployments wait to spend the money that it needs, or may yet bring it in. */
+  FUNDS(Keeps.ID),
+  /**
+   * Its purses are short until others of theirs have run, or a twin of it is about to. Before rules
+   * 9, also that what it imports is not final.
+   */
   SENDER(Keeps.NOTHING);
 
   private enum Keeps {

@@ -1,8 +1,11 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -152,7 +155,8 @@ final class Reservations {
 
   /**
    * Tries the calls that the merge accepted on trial, in their order, once the direct calls have
-   * run. Returns those that are to run. Any that it has not refused either must wait.
+   * run. Returns those that are to run, if only to pay for a long trial that they have failed. Any
+   * that it has not refused either must wait.
    *
    * @param idleTicks what the cut has left. Trials get half, since those that pass run again
    */
@@ -163,6 +167,7 @@ final class Reservations {
     List<Accepted> calls = new ArrayList<>();
     pending.forEach(it -> calls.add(it.accepted(it.id(), pricing.imports())));
     List<WayOut> passed = new ArrayList<>();
+    Map<Hash, WayOut> toRun = new HashMap<>();
     while (passed.size() < calls.size() && ticks < ticksMax) {
       passed.clear();
       List<WayOut.Trial> trials = trialsOf(calls, direct.unitsLeft(), true);
@@ -175,10 +180,15 @@ final class Reservations {
         break;
       }
       Candidate failed = pending.remove(passed.size());
-      calls.remove(passed.size());
-      refuse.accept(failed, refusalOf(failed));
+      Accepted call = calls.remove(passed.size());
+      if (trials.getLast().owedSteps() > 0) {
+        toRun.put(call.id(), new WayOut(call, 0, trials.getLast().owedSteps()));
+      } else {
+        refuse.accept(failed, refusalOf(failed));
+      }
     }
-    return passed;
+    passed.forEach(it -> toRun.put(it.call().id(), it));
+    return candidates.stream().map(it -> toRun.get(it.id())).filter(Objects::nonNull).toList();
   }
 
   /** For a dry run, and the merge of rules 8. Only one can run first, so the others wait. */

@@ -131,9 +131,10 @@ final class RunInOrder {
       }
       return isNext;
     }
-    Refusal ended = merged.standing().refusalByEnd(candidate);
-    if (ended != null) {
-      rulings.set(position, new Ruling.Refuse(ended));
+    Refusal frozen = books.queue().size() > 0 ? direct.refusalByFreeze(candidate, timeMs) : null;
+    Refusal refusal = frozen != null ? frozen : merged.standing().refusalByEnd(candidate);
+    if (refusal != null) {
+      rulings.set(position, new Ruling.Refuse(refusal));
     } else {
       direct.run(candidate, timeMs, books.queue().size() > 0 ? lineup.linesOf(candidate) : null);
     }

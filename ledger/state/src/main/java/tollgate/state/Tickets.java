@@ -43,7 +43,7 @@ final class Tickets {
   /**
    * For one that is to be last in some lines. It keeps no place if it is vast and they are long.
    */
-  Ticket inLines(Call call, List<Hash> lines, List<Amount> earmarks) {
+  Ticket inLines(Call call, List<Hash> lines, int followed, List<Amount> earmarks) {
     Lines all = books.queue().lines();
     Hash longest = lines.stream().max(Comparator.comparingLong(all::ticksIn)).orElse(null);
     long bytes = longest == null ? bytesOf(call, Set.of()) : bytesAfter(all.of(longest), call);
@@ -51,24 +51,26 @@ final class Tickets {
         isVast(bytes)
             && longest != null
             && all.ticksIn(longest) > SHORT_LINE_CUTS * books.limits().size().warmTicks();
-    return isShutOut ? withoutPlace(call) : ticketOf(call, bytes, true, earmarks);
+    return isShutOut ? withoutPlace(call) : ticketOf(call, bytes, true, earmarks, followed);
   }
 
   Ticket withoutPlace(Call call) {
-    return ticketOf(call, bytesOf(call, Set.of()), false, List.of());
+    return ticketOf(call, bytesOf(call, Set.of()), false, List.of(), 0);
   }
 
   /** For one that has its place from rules 8. */
   Ticket adopted(Call call) {
-    return ticketOf(call, 0, true, List.of());
+    return ticketOf(call, 0, true, List.of(), 0);
   }
 
-  private Ticket ticketOf(Call call, long bytes, boolean keepsPlace, List<Amount> earmarks) {
+  private Ticket ticketOf(
+      Call call, long bytes, boolean keepsPlace, List<Amount> earmarks, int followed) {
     long ticks = call.isDirect() ? DIRECT_TICKS + call.work() : DirectCalls.PLAIN_TICKS;
     if (bytes > UNCOUNTED_BYTES) {
       ticks += Cost.ofLoadingProgram(Math.toIntExact(bytes - UNCOUNTED_BYTES));
     }
-    return new Ticket(isVast(bytes) ? Ticket.Kind.VAST : kindOf(call), ticks, keepsPlace, earmarks);
+    return new Ticket(
+        isVast(bytes) ? Ticket.Kind.VAST : kindOf(call), ticks, keepsPlace, earmarks, followed);
   }
 
   private Ticket.Kind kindOf(Call call) {

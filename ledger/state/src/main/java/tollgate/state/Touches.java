@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
@@ -12,6 +13,7 @@ import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Need;
 import tollgate.protocol.Call;
 import tollgate.runtime.Services;
+import tollgate.runtime.asset.Issue;
 
 /**
  * Tells the lines that a deployment stands in, from what it may touch. Nothing is predicted.
@@ -21,7 +23,9 @@ import tollgate.runtime.Services;
  *   <li>All plain contracts share one, since a message can go anywhere. So does a call to a service
  *       that may send to them.
  *   <li>Each account has one, for changes of its keys.
- *   <li>A payment stands in none.
+ *   <li>A draw on a freezable asset <em>follows</em> its issuer: it joins that line, but only while
+ *       calls that may reach the issuer stand in it. So draws alone never hold each other up.
+ *   <li>Any other payment stands in none.
  * </ul>
  */
 final class Touches {
@@ -39,7 +43,29 @@ final class Touches {
     return new Encoder().text("line of an account").hash(address).digest();
   }
 
+  /** Those that it only follows come last. */
   List<Hash> linesOf(Call call) {
+    List<Hash> own = ownLinesOf(call);
+    if (!call.drawsAssets()) {
+      return own;
+    }
+    Stream<Hash> followed = issuersOf(call).stream().filter(books.queue().lines()::hasCallersOf);
+    return Stream.concat(own.stream(), followed).distinct().toList();
+  }
+
+  /** Of the freezable assets that it draws. */
+  List<Hash> issuersOf(Call call) {
+    return !call.drawsAssets()
+        ? List.of()
+        : call.instance().assetDemand().stream()
+            .flatMap(it -> books.services().assets().issue(it.asset()).stream())
+            .filter(it -> it.asset().isFreezable())
+            .map(Issue::issuer)
+            .toList();
+  }
+
+  /** Those of what its code may reach. */
+  List<Hash> ownLinesOf(Call call) {
     Need need = Candidate.needOf(call, books.machine());
     if (need != null) {
       return need.profile().isIsolated() ? List.of() : PLAIN;
@@ -65,7 +91,7 @@ final class Touches {
     if (publisher == null) {
       return byPin.computeIfAbsent(pin, books.services()::linesOf);
     }
-    List<Hash> lines = publisher.holds();
+    List<Hash> lines = publisher.ownLines();
     boolean isService = lines.contains(pin) && lines.size() <= ServiceLimits.FOOTPRINT_MAX;
     return isService ? lines : List.of();
   }

@@ -148,7 +148,7 @@ final class Verdicts {
   /** Returns whether a delayed one has had a first receipt by now. */
   boolean bindDelayed(Candidate candidate, Remainders remainders) {
     if (!candidate.waited().isQueued()
-        && bareIds.refusalOf(candidate) == null
+        && candidate.untilMs() >= cut.timeMs()
         && bind(candidate.call(), remainders)) {
       books.delayed().onQueued(candidate.id());
       return true;
@@ -174,7 +174,6 @@ final class Verdicts {
     if (kept == null) {
       books.judged().add(call.id(), call.untilMs());
     }
-    bareIds.claim(call);
     notRun.add(writer.queued(call, kept));
     return true;
   }
@@ -244,7 +243,7 @@ final class Verdicts {
   private void accept(Candidate candidate) {
     markJudged(candidate);
     started.put(candidate.id(), candidate);
-    bareIds.claim(candidate.call());
+    bareIds.onRun(candidate.call());
     KeptId kept = candidate.deposit().keptId();
     if (kept != null && candidate.call().isDirect()) {
       idsToKeep.add(kept);
@@ -266,7 +265,7 @@ final class Verdicts {
   /** For one whose id needs no deposit now. */
   void noteRefusal(Candidate candidate, Refusal refusal) {
     markJudged(candidate);
-    bareIds.onRefused(candidate);
+    bareIds.onRefused(candidate.call());
     notRun.add(writer.refused(candidate, refusal));
   }
 

@@ -14,6 +14,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Budget;
 import tollgate.machine.CutSize;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Receipt;
@@ -45,10 +46,21 @@ class AssetsTest {
         method close() { endAt(now()) }
       }""";
 
-  private final Exchange exchange = new Exchange(Budget.DEFAULT);
-  private final ServiceStory story = new ServiceStory(exchange);
-  private final Published bank = story.deploy("bank", "ends never {\n" + MEMBERS + "}");
-  private final Hash usd = story.name("usd", dollarOf(bank));
+  private Exchange exchange;
+  private ServiceStory story;
+  private Published bank;
+  private Hash usd;
+
+  AssetsTest() {
+    beginUnder(Edition.NEWEST);
+  }
+
+  private void beginUnder(Edition edition) {
+    exchange = new Exchange(edition, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    story = new ServiceStory(exchange);
+    bank = story.deploy("bank", "ends never {\n" + MEMBERS + "}");
+    usd = story.name("usd", dollarOf(bank));
+  }
 
   @Test
   void aFullLedgerRunsACallThatEmptiesAsManyAccountsAsItOpens() {
@@ -283,8 +295,10 @@ class AssetsTest {
     assertThat(exchange.receipts).allMatch(it -> it.effects().faults().isEmpty());
   }
 
+  /** Only what rules 8 have left there needs anyone to fetch it. */
   @Test
   void whatAFrozenHeirCouldNotGetAndWhatComesLateIsInTheEstate() {
+    beginUnder(Edition.RULES_8);
     Published vault = story.deploy("vault", VAULT);
     var standing = exchange.ledger.published(vault.name()).orElseThrow().service().orElseThrow();
     String gift = "bank.issue(%s, 7)".formatted(text(standing.address()));
@@ -292,6 +306,9 @@ class AssetsTest {
     story.run(block(0, true));
     exchange.runOut();
     story.call(0, gift, bank);
+    exchange.runOut();
+    exchange.switchRulesInNextCut();
+    exchange.cut();
 
     String claim =
         "estate<usd>(\"%s\".hexToBytes(), %d, %s)"
@@ -363,10 +380,13 @@ class AssetsTest {
 
   @Test
   void whatMustWaitNeedsOnlyTheAddressAndGoesToNoOneElse() {
+    beginUnder(Edition.RULES_8);
     Hash shop = shopThatNamesNoAsset();
     story.call(0, "bank.issue(%s, 7); bank.block(wallet, true)".formatted(text(shop)), bank);
     exchange.runOut();
     story.call(0, "bank.block(wallet, false)", bank);
+    exchange.switchRulesInNextCut();
+    exchange.cut();
     String claim = "estate<usd>(%s, wallet)".formatted(text(shop));
     assertThat(Exchange.faults(story.call(1, claim))).containsExactly("no-right");
     assertThat(dollars(0, 1)).containsExactly(0L, 0L);

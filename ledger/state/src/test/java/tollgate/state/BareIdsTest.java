@@ -9,23 +9,30 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.CutLimits;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.EmptyBlock;
+import tollgate.protocol.KeyLimits;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Role;
 import tollgate.protocol.Window;
 import tollgate.state.CheckedCut.Entry;
+import tollgate.state.store.RecordKind;
 
 /** User 1's payment runs once, whichever of the account's keys sign it. A cut takes in 32 here. */
 class BareIdsTest {
   private static final Owners FIRST = Owners.first(keyOf(1));
   private static final Owners THREE = FIRST.replacedBy(1, List.of(keyOf(1), keyOf(10), keyOf(11)));
 
-  private final Exchange exchange =
+  private Exchange exchange =
       new Exchange(
           Budget.DEFAULT.within(
               new CutLimits(
@@ -110,9 +117,6 @@ class BareIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/twin-of-a-queued-call-is-called-paid.md",
-      withExceptions = AssertionError.class)
   void aTwinIsCalledPaidOnlyIfOneRuns() {
     exchange.cut(change(FIRST, THREE));
     Owners next = THREE.replacedBy(1, List.of(keyOf(12)));
@@ -125,9 +129,88 @@ class BareIdsTest {
     exchange.cut(twin);
     exchange.settle();
 
-    if (exchange.money(1) == MONEY) {
-      assertThat(exchange.reason(twin)).isNotEqualTo("twin");
+    assertThat(exchange.fate(twin)).isEqualTo("EXECUTED");
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
+  }
+
+  /** The key has allowance enough, but may pay no one. */
+  @Test
+  void aLimitedKeyCannotSpoilAnOwnersPaymentByQueueingItsTwin() {
+    KeyLimits limits =
+        new KeyLimits(
+            1L << 50,
+            1L << 40,
+            List.of(new KeyLimits.Allowance(Movements.TOKEN, MONEY)),
+            false,
+            List.of(),
+            List.of());
+    Owners allowing = THREE.allowing(keyOf(12), limits);
+    exchange.cut(change(FIRST, THREE));
+    exchange.cut(change(THREE, allowing));
+    Entry payment = exchange.transfer(1, 2, 10);
+    Owner bot = allowing.findLimited(keyOf(12)).orElseThrow().holder();
+    behind(
+        300,
+        List.of(
+            Resigning.with(
+                payment, it -> it.approvedAs(Role.LIMITED, FIRST.name(), List.of(bot)))));
+    exchange.cut(signedBy(10, payment));
+    exchange.settle();
+
+    assertThat(exchange.fate(signedBy(10, payment))).isEqualTo("EXECUTED");
+  }
+
+  /** The first runs at once, and the other waits until both the window and the mark have gone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTwinThatOutwaitsTheMarkIsStillRefused(boolean isBare) {
+    Entry payment = exchange.transfer(1, 2, 10);
+    if (!isBare) {
+      exchange.cut(change(FIRST, THREE));
     }
+    Entry queued = isBare ? payment : signedBy(11, payment);
+    behind(300, List.of(queued));
+    if (isBare) {
+      exchange.cut(change(FIRST, THREE));
+      exchange.cut();
+    }
+    exchange.cut(signedBy(10, payment));
+    assertThat(Stream.of(queued, signedBy(10, payment)).map(exchange::fate))
+        .containsExactly("unanswered", "EXECUTED");
+    exchange.nowMs += 2 * Window.BRIEF_MS_MAX;
+    exchange.settle();
+
+    assertThat(exchange.fate(queued)).isEqualTo("no-room");
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
+    assertThat(((Books) exchange.ledger.engine()).store().records(RecordKind.SPENT_ID)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RULES_8", "RULES_9"})
+  void ofTwinsThatWaitInALineOneRunsThoughRules8QueuedThem(Edition edition) {
+    exchange = new Exchange(edition, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published mill =
+        story.deploy(
+            "mill",
+            "ends never { method pay(s: Stack) { %s\ndeposit(s, owner) } }"
+                .formatted(CutSharesTest.HASHING));
+    exchange.cut(change(FIRST, THREE));
+    List<Entry> calls = new ArrayList<>();
+    IntStream.range(0, 40)
+        .forEach(_ -> calls.add(signedBy(1, story.block(1, "mill.pay(draw(wallet, 0))", mill))));
+    Entry payment = story.block(1, "mill.pay(draw(wallet, 10))", mill);
+    List<Entry> twins = List.of(signedBy(10, payment), signedBy(11, payment));
+    calls.addAll(twins);
+    exchange.cutOf(List.of(calls));
+    assertThat(twins).extracting(exchange::fate).containsOnly("unanswered");
+    if (edition == Edition.RULES_8) {
+      exchange.switchRulesInNextCut();
+    }
+    exchange.settle();
+
+    assertThat(twins).extracting(exchange::fate).containsExactlyInAnyOrder("EXECUTED", "no-room");
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
   }
 
   @Test

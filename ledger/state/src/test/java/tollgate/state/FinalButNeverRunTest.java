@@ -7,7 +7,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.CutLimits;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.state.CheckedCut.Entry;
 
 class FinalButNeverRunTest {
@@ -17,13 +19,13 @@ class FinalButNeverRunTest {
 
   @Test
   void aCallRunsOnceItsImportHasCome() {
-    assertThat(fateWithAWindowOf(60_000)).isEqualTo("EXECUTED");
+    assertThat(fateWithAWindowOf(60_000, Edition.NEWEST)).isEqualTo("EXECUTED");
   }
 
   @Test
-  @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
   void evenIfItsWindowHasClosed() {
-    assertThat(fateWithAWindowOf(2_000)).isEqualTo("EXECUTED");
+    assertThat(fateWithAWindowOf(2_000, Edition.NEWEST)).isEqualTo("EXECUTED");
+    assertThat(fateWithAWindowOf(2_000, Edition.RULES_8)).isEqualTo("expired");
   }
 
   @Test
@@ -58,14 +60,14 @@ class FinalButNeverRunTest {
   }
 
   /** The call is final inside its window, and what it imports is final 3 s later. */
-  private static String fateWithAWindowOf(long lifetimeMs) {
+  private static String fateWithAWindowOf(long lifetimeMs, Edition edition) {
     Exchange elsewhere = new Exchange(Budget.DEFAULT);
     Entry desk = elsewhere.deploy(0, "new it in { publish it | contract it() = { Nil } }");
     elsewhere.cut(desk);
     elsewhere.lifetimeMs = lifetimeMs;
     Entry call = elsewhere.callOf(1, "import it\nit!()", desk, "it");
 
-    Exchange exchange = new Exchange(Budget.DEFAULT);
+    Exchange exchange = new Exchange(edition, Budget.DEFAULT, Exchange.FUEL, Tariff.DEVELOPMENT);
     exchange.cut(call);
     exchange.nowMs += 3_000;
     exchange.cut(desk);

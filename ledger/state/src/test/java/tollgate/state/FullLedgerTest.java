@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -167,21 +166,9 @@ class FullLedgerTest {
     assertThat(exchange.ledger.held(Exchange.main(0).address())).isEqualTo(before);
   }
 
+  /** A close waits behind 40 calls that work for four slices, and then keep too much. */
   @Test
-  void trialsThatFailLateShareACut() {
-    assertThat(cutsBehindFreeTrials()).isLessThan(12);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/free-trials-hold-plain-contracts.md",
-      withExceptions = AssertionError.class)
-  void andHoldNoOtherCallUp() {
-    assertThat(cutsBehindFreeTrials()).isLessThan(3);
-  }
-
-  /** How long a close waits behind 40 calls that work for four slices, and are then refused. */
-  private long cutsBehindFreeTrials() {
+  void trialsThatFailLateShareACutAndPayForTheirSteps() {
     CheckedCut.Entry mill =
         exchange.deploy(
             0,
@@ -194,17 +181,22 @@ class FullLedgerTest {
     Published log = story.deployPlain("log", LOG);
     fill(log);
     String source = "param s: String\nimport mill\nmill!(s)";
-    List<CheckedCut.Entry> free =
+    List<CheckedCut.Entry> failing =
         many(
             40,
             i -> exchange.callOf(i % 8, source, mill, "mill", new Data.Text("x".repeat(4_000))));
-    cut(free);
+    cut(failing);
     long height = exchange.ledger.checkpoint().height();
 
     run(List.of(line(1, log, "")));
 
-    assertThat(free).map(exchange::fate).containsOnly("no-room");
-    return exchange.ledger.checkpoint().height() - height;
+    assertThat(exchange.ledger.checkpoint().height() - height).isLessThan(12);
+    for (CheckedCut.Entry call : failing) {
+      Receipt receipt = exchange.answer(call);
+      assertThat(Exchange.faults(receipt)).containsExactly("no-room");
+      assertThat(receipt.charge().spent()).isEqualTo(receipt.reductions()).isGreaterThan(5_000);
+      assertThat(receipt.charge().held()).isZero();
+    }
   }
 
   @Test

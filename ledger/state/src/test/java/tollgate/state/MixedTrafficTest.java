@@ -146,7 +146,7 @@ class MixedTrafficTest {
       }
     }
     exchange.receipts.stream()
-        .filter(it -> it.status() != Receipt.Status.FOLLOW_UP)
+        .filter(it -> it.status() != Receipt.Status.FOLLOW_UP && !it.isQueued())
         .collect(Collectors.groupingBy(Receipt::id))
         .values()
         .forEach(run -> assertThat(WholeRun.isWhole(run)).as("%s is whole", run).isTrue());

@@ -12,7 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.kernel.CutLimits;
+import tollgate.kernel.Data;
 import tollgate.machine.Budget;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
 import tollgate.state.CheckedCut.Entry;
 import tollgate.state.ServiceStory.Published;
 
@@ -80,6 +84,43 @@ class QueueDrainsTest {
     assertThat(calls)
         .extracting(exchange::fate)
         .containsOnly(amount == 1 ? "EXECUTED" : "short-of-funds");
+  }
+
+  @Test
+  void aVastCallThatIsShutOutOfItsLineDoesNotWaitWithoutBound() {
+    CutLimits standard = CutLimits.STANDARD;
+    CutLimits.Waiting waiting = new CutLimits.Waiting(4096, 256, 1, 384, 128);
+    Exchange small =
+        new Exchange(
+            Budget.DEFAULT.within(new CutLimits(standard.size(), standard.runs(), waiting)));
+    ServiceStory tale = new ServiceStory(small);
+    Published mill =
+        tale.deploy(
+            "mill", "ends never { method grind() { %s } }".formatted(CutSharesTest.HASHING));
+    Published desk = tale.deploy("desk", "ends never { method ping() { } }");
+    small.cutOf(List.of(many(120, _ -> tale.block(1, "mill.grind()", mill))));
+    Entry vast = tale.block(2, "desk.ping()\nmill.grind()", desk, mill);
+    small.cut(vast);
+    for (int i = 0; i < 4; i++) {
+      small.nowMs += 10_000;
+      small.cut();
+    }
+
+    assertThat(small.fate(vast)).isEqualTo("queue-full");
+  }
+
+  /** Doors turn such an entry away, but add up the work of all that a liar's block brings. */
+  @Test
+  void aNegativeNumberInPlaceOfAListDeclaresNoWork() {
+    Entry call =
+        story.entry(
+            1,
+            "param rows: List<Int, 100>\natomic { for row in rows { require row > 0 } }",
+            List.of(new Data.Int(-1_000_000)));
+    Intent intent = call.authorized().deployment().intent();
+
+    assertThat(Call.workOf(intent, call.attached())).isZero();
+    assertThat(Call.boundOf(intent, call.attached())).isZero();
   }
 
   /** Each imports two services of 60 KB, and assumes a method that the desk does not have. */

@@ -202,7 +202,7 @@ class RotationTest {
     exchange.cut(auction);
     exchange.cut();
     assertThat(exchange.ledger.delayedCount()).isZero();
-    assertThat(exchange.isAnswered(bid)).isFalse();
+    assertThat(exchange.reason(bid)).isEqualTo("not-authorized");
   }
 
   @Test

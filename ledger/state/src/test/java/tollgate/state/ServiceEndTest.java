@@ -640,10 +640,7 @@ class ServiceEndTest {
     assertThat(exchange.ledger.published(fund.name())).isEmpty();
 
     story.call(1, "shop.buy(draw(wallet, 6))", shop);
-    story.call(
-        2,
-        estate(
-            fund, "\"" + TextForm.ADDRESS.format(Exchange.wallet(0).address()) + "\".toAddress()"));
+    exchange.cut();
     assertThat(exchange.money(0)).isEqualTo(MONEY + 11);
   }
 

@@ -128,6 +128,53 @@ class WaitingTest {
   }
 
   @Test
+  void whatRules8QueuedIsInTimeForAnEndButShowsNoContractAnEarlierTime() {
+    use(new Exchange(Edition.RULES_8, SMALL, Exchange.FUEL, Tariff.DEVELOPMENT));
+    Published shop =
+        story.deploy("shop", "ends by 1_010_000 to owner { method look() { emit(now()) } }");
+    Published desk =
+        story.deployPlain(
+            "desk", "new desk in { publish desk | contract desk() = { emit(now()) } }");
+    String plain = "import desk from \"desk.rho\"\ndesk!()";
+    Entry[] queued = {story.block(1, "shop.look()", shop), story.entry(1, plain, desk)};
+    queue(queued);
+    exchange.nowMs += 5_000;
+    exchange.cut(story.block(2, "shop.look()", shop), story.entry(2, plain, desk));
+    assertThat(queued).noneMatch(exchange::isAnswered);
+    exchange.nowMs += 20_000;
+    exchange.switchRulesInNextCut();
+    exchange.runOut();
+
+    assertThat(queued).extracting(exchange::fate).containsOnly("EXECUTED");
+    assertThat(exchange.receipts.stream().flatMap(it -> it.effects().events().stream()).toList())
+        .extracting(it -> Long.parseLong(it.value()))
+        .hasSize(4)
+        .isSorted();
+  }
+
+  /** Each needs over half of the purse and pays itself, so one runs in a cut. */
+  @Test
+  void whatWaitsForFundsExpiresThoughACutHasNoTimeToRefuseItAll() {
+    exchange.lifetimeMs = 5_000;
+    List<Entry> payments = many(48, i -> exchange.transfer(i % 2, i % 2, 600));
+    IntStream.range(0, 4)
+        .forEach(i -> exchange.cutOf(List.of(payments.subList(12 * i, 12 * i + 12))));
+    List<Entry> waiting =
+        payments.stream()
+            .filter(
+                it ->
+                    exchange.receipts.stream().noneMatch(r -> r.id().equals(it.authorized().id())))
+            .toList();
+    exchange.nowMs += 60_000;
+    exchange.settle();
+
+    assertThat(waiting)
+        .hasSizeGreaterThan(SMALL.limits().size().deployments())
+        .extracting(exchange::fate)
+        .containsOnly("expired");
+  }
+
+  @Test
   void norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway() {
     String members =
         "ends never upgradable by owner after 1000 { method look() { emit(now()) } %s }";

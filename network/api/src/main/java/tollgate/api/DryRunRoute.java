@@ -95,12 +95,12 @@ final class DryRunRoute {
    * payment, and so would {@code expired}.
    */
   static Optional<Problem> whyNotNew(Deployment deployment, Ledger ledger) {
+    if (ledger.isDelayed(deployment.id())) {
+      return lookItUp("delayed", "it has already been sent, and waits in the ledger for its turn");
+    }
     if (ledger.isJudged(deployment)) {
       return lookItUp(
           "judged", "it has already been accepted or refused, and an id is judged once");
-    }
-    if (ledger.isDelayed(deployment.id())) {
-      return lookItUp("delayed", "it has already been sent, and waits in the ledger for its turn");
     }
     if (deployment.window().untilMs() < ledger.checkpoint().timeMs()) {
       return lookItUp("window-closed", "its window has closed, and it may have run");

@@ -47,10 +47,12 @@ class DryRunRouteTest {
   @Test
   void norIsOneThatWaitsForAnImportOrWasRefused() {
     Import toCome = new Import(Calls.purse(0), "it", Hash.ofText("to come"));
-    CheckedCut.Entry entry = entry("import it from \"it.rho\"\nit!()", 5_000, toCome);
+    CheckedCut.Entry entry = entry("import it from \"it.rho\"\nit!()", 40_000, toCome);
     cut(0, entry);
     assertThat(reasonFor(entry)).contains("delayed");
     cut(6_000);
+    assertThat(reasonFor(entry)).contains("delayed");
+    cut(31_000);
     assertThat(reasonFor(entry)).contains("judged");
   }
 

@@ -55,7 +55,7 @@ public final class Run implements Term {
   private long waitedTicks;
   private long lackingUnits;
   private long creditUnits;
-  private boolean isBarred;
+  private Bar bar = Bar.NONE;
   private boolean hasWaitedForRoom;
   private boolean servesOthers;
   private boolean isIsolated;
@@ -130,7 +130,7 @@ public final class Run implements Term {
       run.creditUnits = in.nat();
     }
     if (!isOfRules3 && in.remaining() > 0) {
-      run.isBarred = in.bool();
+      run.bar = in.tag(Bar.values());
       run.hasWaitedForRoom = in.bool();
       run.servesOthers = in.bool();
       run.goOnIn(in.nat(), in.nat());
@@ -153,17 +153,13 @@ public final class Run implements Term {
     out.nat(lackingUnits).nat(creditUnits);
     boolean isMarked = isIsolated || slices > 1;
     boolean isAnothers = account != null && !account.payer().equals(payer);
-    if (isBarred
+    if (bar != Bar.NONE
         || hasWaitedForRoom
         || servesOthers
         || nextActivations > 0
         || isAnothers
         || isMarked) {
-      out.bool(isBarred)
-          .bool(hasWaitedForRoom)
-          .bool(servesOthers)
-          .nat(nextAuthor)
-          .nat(nextActivations);
+      out.tag(bar).bool(hasWaitedForRoom).bool(servesOthers).nat(nextAuthor).nat(nextActivations);
     }
     if (isAnothers) {
       out.hash(payer);
@@ -326,13 +322,21 @@ public final class Run implements Term {
     waitedTicks += ticks;
   }
 
-  /** Whether its root is to fault at once, since its program's meaning rests on its source. */
-  public boolean isBarred() {
-    return isBarred;
+  /** Why a root is to fault at once. */
+  public enum Bar {
+    NONE,
+    /** Its program's meaning rests on its source. */
+    SOURCE,
+    /** It is only to pay for a trial that it has failed. */
+    TRIAL
   }
 
-  public void bar() {
-    isBarred = true;
+  public Bar bar() {
+    return bar;
+  }
+
+  public void bar(Bar why) {
+    bar = why;
   }
 
   /** Whether its deployment's own code has taken up another's call in it. */

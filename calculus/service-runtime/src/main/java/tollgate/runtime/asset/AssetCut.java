@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -21,6 +22,11 @@ public final class AssetCut {
     long held;
     boolean isFrozen;
 
+    /** The time of the last freeze or thaw, and what held until after that time. */
+    long changedMs = Long.MAX_VALUE;
+
+    boolean wasFrozen;
+
     /** Null until it is open. */
     @Nullable Hash depositor;
 
@@ -32,7 +38,12 @@ public final class AssetCut {
       this.before = before;
       this.held = before.held();
       this.isFrozen = before.isFrozen();
+      this.wasFrozen = isFrozen;
       this.depositor = before.isEmpty() ? null : before.depositor();
+    }
+
+    boolean isFrozenAt(long timeMs) {
+      return changedMs < timeMs ? isFrozen : wasFrozen;
     }
 
     void take(AssetMove move) {
@@ -65,6 +76,7 @@ public final class AssetCut {
   public record Closed(Hash deployment, Hash depositor, Hash issuer) {}
 
   private final AssetRecords records;
+  private final LongSupplier nowMs;
   private final Map<Holder, Entry> entries = new LinkedHashMap<>();
   private final Map<Hash, Sums> touched = new LinkedHashMap<>();
   private final Map<Hash, Long> burnt = new LinkedHashMap<>();
@@ -73,12 +85,19 @@ public final class AssetCut {
   /** A call asks about the same account many times in a row. */
   private @Nullable Entry last;
 
-  public AssetCut(AssetRecords records) {
+  /** {@code nowMs} gives the time of the call or turn that runs. */
+  public AssetCut(AssetRecords records, LongSupplier nowMs) {
+    this.nowMs = nowMs;
     this.records = records;
   }
 
   public boolean isFrozen(Hash asset, Hash purse) {
-    return entry(asset, purse).before.isFrozen();
+    return isFrozen(asset, purse, nowMs.getAsLong());
+  }
+
+  /** A freeze holds from the next cut's time, though a queue may run both in one cut. */
+  public boolean isFrozen(Hash asset, Hash purse, long timeMs) {
+    return entry(asset, purse).isFrozenAt(timeMs);
   }
 
   /** What earlier cuts left in a balance, and this one has not taken. */
@@ -148,6 +167,10 @@ public final class AssetCut {
     touched.computeIfAbsent(move.asset(), _ -> new Sums());
     Entry entry = entry(move.asset(), move.purse());
     entry.lastDeployment = deployment;
+    if (move.kind() == AssetMove.Kind.FREEZE) {
+      entry.wasFrozen = entry.isFrozenAt(nowMs.getAsLong());
+      entry.changedMs = nowMs.getAsLong();
+    }
     entry.take(move);
     Invariant.check(entry.debited <= entry.before.balance(), "no account is overdrawn");
     if (!entry.changesList && entry.before.isEmpty() != entry.after().isEmpty()) {

@@ -11,5 +11,6 @@ public enum RecordKind {
   SERVICES,
   SWITCH,
   QUEUED,
-  QUEUED_PROGRAM
+  QUEUED_PROGRAM,
+  SPENT_ID
 }

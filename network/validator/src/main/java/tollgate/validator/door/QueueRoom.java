@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.runtime.Services;
 import tollgate.state.QueueLoad;
@@ -14,7 +16,8 @@ import tollgate.validator.pace.TokenBucket;
  * Keeps the ledger's queue short, by the ledger's own figures. A heavy call has room while the work
  * ahead of it would take about a second. A light one keeps its time by being queued, so a stranger
  * must not be able to shut it out: it is turned away only once our own lane's part of the queue
- * could come to hold up the lane. What calls no one is never turned away here.
+ * could come to hold up the lane. What calls no one and draws no asset stands in no line, and is
+ * never turned away here.
  */
 final class QueueRoom {
   /** A {@link Backlog} full of lighter calls is a second or two of work. */
@@ -87,8 +90,8 @@ final class QueueRoom {
     double part = 1.5 - (double) rank / Shares.RANKS;
     long lineTicks = longestLine(imports, program);
     double bytesMax = part * (lineTicks > 0 ? BYTES_MAX : 2 * BYTES_MAX);
-    if (!imports.isEmpty()
-        && bytes > bytesMax
+    if (bytes > bytesMax
+        && (!imports.isEmpty() || mayDrawAnAsset(program))
         && queue.bytesByLane().getOrDefault(self, 0L) > bytesMax / lanes) {
       return Optional.of(Denial.LINE);
     }
@@ -102,6 +105,12 @@ final class QueueRoom {
     double ticksPerSecond = Math.max(TICKS_PER_SECOND_MIN, drained.get(now));
     double room = part * ticksPerSecond * (PATH_MICROS + WAIT_MICROS) / SECOND_MICROS;
     return ahead + entered.get(now) < room ? Optional.empty() : Optional.of(Denial.WORK);
+  }
+
+  /** Such a draw may have to wait behind its issuer's callers. */
+  private static boolean mayDrawAnAsset(VerifiedProgram program) {
+    Direct direct = program.program().direct();
+    return direct != null && direct.draws().stream().anyMatch(it -> it.bound() != Type.TOKEN);
   }
 
   /** Of the long lines that a call would stand in, or 0. */

@@ -47,6 +47,18 @@ class QueueRoomTest {
   }
 
   @Test
+  void paymentsInAnAssetStopBeforeTheyCanHoldUpTheLane() {
+    String source = "param usd: Asset\npurse w\natomic as w { deposit(draw<usd>(w, 1), w) }";
+    VerifiedProgram payment = Prover.prove(source, Options.DEFAULT).orThrow().program();
+    queue(Map.of(0, MIB, 1, MIB, 2, MIB, 3, MIB));
+    assertThat(room.denialOf(List.of(), payment, LIGHT, 1)).isEmpty();
+
+    queue(Map.of(0, 2 * MIB, 1, 2 * MIB, 2, 2 * MIB, 3, MIB));
+    assertThat(room.denialOf(List.of(), payment, LIGHT, 1)).contains(Denial.LINE);
+    assertThat(room.denialOf(List.of(), call, LIGHT, 1)).isEmpty();
+  }
+
+  @Test
   void aLiarThatFillsALineShutsOutNoLightCallAndNotAllHeavyOnes() {
     queue(Map.of(3, 8 * MIB));
     room.onEntered(HEAVY, /* isOurs= */ true);
