@@ -11,3 +11,11 @@
 **Cause.** All share one capacity, and a service reserves none of it ahead.
 
 **To try.** Let a service buy reserved room, which its freed rows refill. Raise the price without bound near the capacity.
+
+**Why it stays.** The capacity is finite, so some row must be refused, and only a rule for whose can change. These were worked out on paper.
+
+| Way | Why not |
+|---|---|
+| A reserve in each service's deposit | It covers a few rows, and then the same call aborts. Stored services have paid for none |
+| The last sixteenth, shared by what each service holds | It needs each service's size when the ledger fills, and the same quota for purses, accounts and plain calls, or the stranger takes it through those |
+| A price that rises near the capacity | Deposits are stored as units of one fixed price. And calls with ceilings or thin purses would be refused in place of these |

@@ -11,4 +11,6 @@
 
 **Cause.** [A late timer catches up](pause-across-the-latest-end-drops-periods.md) on the turns that were due by the end. Timers that double have as many of those as their stack pays for. Calls stop on time, and every turn is paid for.
 
-**Not tried.** A limit on late turns, or on the timers that each may set, would drop payments that were due after a long pause. That bug was worse.
+**Why no rule of the ledger can fix it.** Each of these turns was due before the end, and is paid for. [Waiting changes no outcome](../waiting-keeps-its-place.md), so all must run before `on end`, and a cut runs only so many. A limit on late turns, or on the timers that each may set, would drop payments that were due after a long pause. That bug was worse. Only the service's own code can do this to it.
+
+**To try.** Have the compiler refuse a method that sets two timers which both lead back to it. That would not reach stored code.

@@ -13,3 +13,5 @@
 | Take those steps only from what the activation has to spare | 103 steps of the 207 that were due. The author decides what is spare |
 
 A charge needs proofs that bound the size of output, and could not cover code that is stored already.
+
+So for stored code there are three ways, and two break a promise. Charging can run a proved program dry, and cutting the output off loses it. The third is a lower ration, which makes runs wait with their contracts' state, at a stranger's choice. None was taken.

@@ -31,3 +31,14 @@ And a timer that sent an empty entry was not rehearsed, once timers had been exc
 
 **Still open.** The manual's other test for a missing entry does not wait. A club that sends an empty entry, and works for 3,000 turns before it writes the real one, pays three bonuses for three calls while room is rationed. With 5 turns it pays one.
 No test shows rationing that begins in the middle of a call.
+
+**What failed (rules 9).** We tried longer rehearsals. The table gives the bonuses for three calls.
+
+| Rehearsal, in ticks | 100 turns | 400 | 3,000 | 30,000 |
+|---|---|---|---|---|
+| 32,768, as now | 1 | 3 | 3 | 3 |
+| 131,072 | 1 | 1 | 3 | 3 |
+| 2,097,152 | 1 | 1 | 3 | 3 |
+
+That only moves the limit, and by less than it costs. A rehearsal counts as the call's own work, so by reading a stranger who gets room rationed would make calls of half a slice late. It was left out.
+Once a call has begun and lacks room, others either pass it, which is this bug, or wait for it, which is [the other](strangers-hold-a-contract.md). Only a signed bound on what it stores avoids both, and stored code has none.

@@ -183,6 +183,11 @@ class CutSharesTest {
   }
 
   @Test
+  void unlessSomeoneCallsItsService() {
+    assertEndsInTime("on end { %s }".formatted(HASHING), /* isCalled= */ true);
+  }
+
+  @Test
   void aTimerThatAStackPaysForAddsNoRowsPastTheCapacity() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
@@ -408,6 +413,10 @@ class CutSharesTest {
   }
 
   private void assertEndsInTime(String onEnd) {
+    assertEndsInTime(onEnd, /* isCalled= */ false);
+  }
+
+  private void assertEndsInTime(String onEnd, boolean isCalled) {
     long dueMs = exchange.nowMs + 10_000;
     exchange.cutOf(
         List.of(
@@ -427,7 +436,8 @@ class CutSharesTest {
                 .formatted(dueMs, onEnd));
     story.call(1, "pot.add(draw(wallet, 7))", pot);
     exchange.nowMs = dueMs;
-    exchange.cut();
+    exchange.cutOf(
+        isCalled ? List.of(List.of(story.block(2, "pot.add(draw(wallet, 0))", pot))) : List.of());
     exchange.cut();
     assertThat(exchange.money(1)).isEqualTo(MONEY);
     assertThat(exchange.cut().hasCarriedWork()).isTrue();

@@ -90,11 +90,15 @@ final class Market {
     List<Result> called = calls.stream().map(cut::run).toList();
     List<Result> refunds = cut.closeAccounts();
     cut.finish().forEach(this::store);
-    cut.wakeEstates(List.of()).forEach(this::store);
     for (var opened : cut.openedPurses()) {
       assertThat(balances.put(opened.address(), 0L)).as("a purse is opened once").isNull();
       purseDeposits += UNIT_TOKENS;
     }
+    List<Hash> filled =
+        balances.keySet().stream()
+            .filter(it -> balances.get(it) == 0 && cut.moved(it) > 0)
+            .toList();
+    cut.wakeEstates(List.of(), filled).forEach(this::store);
     Map<Hash, Long> moved = new HashMap<>(balances);
     moved.replaceAll((purse, before) -> before + cut.moved(purse));
     calls.forEach(this::debit);
