@@ -184,7 +184,7 @@ class CutSharesTest {
 
   @Test
   void unlessSomeoneCallsItsService() {
-    assertEndsInTime("on end { %s }".formatted(HASHING), /* isCalled= */ true);
+    assertEndsInTime("on end { refund(all)\n%s }".formatted(HASHING), /* isCalled= */ true);
   }
 
   @Test

@@ -202,7 +202,7 @@ class RotationTest {
     exchange.cut(auction);
     exchange.cut();
     assertThat(exchange.ledger.delayedCount()).isZero();
-    assertThat(exchange.reason(bid)).isEqualTo("not-authorized");
+    assertThat(exchange.isAnswered(bid)).isFalse();
   }
 
   @Test
