@@ -10,6 +10,6 @@ A model tester showed its sibling on a real network. A thief filled its purse's 
 
 **Cause.** Only a change that the account paid for was free of earmarks. And even that one was delayed by the merge, if the cut had accepted a queued call that it then put back.
 
-**Fix.** An account's own change of keys is free of earmarks whoever pays. If it is short while anything earlier has a place, it waits in its account's line with its time. It holds up only that account. Guardians' proposals get none of this.
+**Fix.** An account's own change of keys never loses its place for funds, whoever pays. If it is short while anything earlier has a place, it waits in its account's line with its time. It holds up only that account. Guardians' proposals get none of this.
 
-**Wrong guess.** Freeing it of earmarks was not enough: the test still failed by the merge's delay, and the cancel expired.
+**Wrong guesses.** We first freed it of all earmarks. That was not enough: the test still failed by the merge's delay, and the cancel expired. And it was too much, as a model tester read: a sponsor, or one owner of a joint purse, could call a queued bid off by paying for a change. So it takes earmarks only in a purse that is the account's alone.

@@ -15,4 +15,4 @@ If both have one payer, the later [waits](queue-refuses-a-bid-that-its-withdrawa
 
 **It still takes a later time,** as [the design](../waiting-keeps-its-place.md#funds) explains. No rule can keep it.
 
-**Cost.** Under a queue, an overdraft gets a first receipt and a later refusal. If it is funded meanwhile it runs, at the later time. A test that demanded a refusal there now demands that time.
+**Cost.** Under a queue, an overdraft gets a first receipt and a later refusal. It takes one of its payer's 256 places at the doors until then. If it is funded meanwhile it runs, at the later time. A test that demanded a refusal there now demands that time.

@@ -154,7 +154,10 @@ final class CutStanding implements LedgerView<Candidate> {
     if (frozen != null) {
       return refuse(frozen);
     }
-    if (mayYetBeFunded(candidate) && earmarks.isOverdrawn(candidate)) {
+    if (mayYetBeFunded(candidate)
+        && (Earmarks.spare(candidate.call())
+            ? earmarks.mustWait(candidate)
+            : earmarks.isOverdrawn(candidate))) {
       return awaitFunds(candidate);
     }
     if (lineup != null && earmarks.standInTheWayOf(candidate)) {
@@ -242,7 +245,7 @@ final class CutStanding implements LedgerView<Candidate> {
 
   /** Not among the delayed, where the merge would refuse it. */
   private Ruling awaitFunds(Candidate overdrawn) {
-    boolean keepsPlace = !Earmarks.bind(overdrawn.call());
+    boolean keepsPlace = Earmarks.spare(overdrawn.call());
     reasons.put(overdrawn.id(), keepsPlace ? Reason.TURN : Reason.FUNDS);
     if (keepsPlace) {
       Objects.requireNonNull(lineup).onStopped(overdrawn);

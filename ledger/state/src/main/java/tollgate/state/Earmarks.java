@@ -14,6 +14,7 @@ import tollgate.machine.KeptId;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Role;
 
 /**
@@ -55,28 +56,41 @@ final class Earmarks {
   }
 
   /**
-   * Whether a lack of funds can cost a call its place. An account's own change of keys never waits
-   * for an earmark, whoever pays, or a thief could hold it off with the very calls that it would
-   * stop. Nor does it leave its line, or a guardian's {@code finish} could pass it.
+   * Whether no lack of funds costs a call its place. An account's own change of keys stays in its
+   * line, or a guardian's {@code finish} could pass it.
    */
-  static boolean bind(Call call) {
-    return call.intent().change().isEmpty() || call.intent().role() == Role.GUARDIANS;
+  static boolean spare(Call call) {
+    return call.intent().change().isPresent() && call.intent().role() != Role.GUARDIANS;
   }
 
   /**
-   * Whether one of its purses is short, whatever is earmarked. For one that earmarks do not bind,
-   * that is beside what the merge has accepted, for which it would otherwise be delayed.
+   * Whether they bind a call. Such a change may take those in a purse that is the account's alone,
+   * or a thief could hold it off with the very calls that it would stop.
    */
+  static boolean bind(Call call) {
+    Intent intent = call.intent();
+    return !spare(call)
+        || !intent.purses().getFirst().policy().keys().equals(List.of(intent.signers().getFirst()));
+  }
+
+  /** Whether one of its purses is short, whatever is earmarked. */
   boolean isOverdrawn(Candidate candidate) {
     Demand demand = candidate.demand();
     for (int part = 0; part < demand.size(); part++) {
-      Hash purse = demand.purse(part);
-      long gone = bind(candidate.call()) ? 0 : accepted.getOrDefault(purse, 0L);
-      if (demand.tokens(part) > balances.applyAsLong(purse) - gone) {
+      if (demand.tokens(part) > balances.applyAsLong(demand.purse(part))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** For one that they spare: whether its payer is short beside all that it may not take. */
+  boolean mustWait(Candidate change) {
+    Hash payer = change.call().payer();
+    long balance = balances.applyAsLong(payer);
+    return bind(change.call())
+        ? beyondItsOwn(change, 0) > balance - spokenFor(payer)
+        : change.demand().tokens(0) > balance - accepted.getOrDefault(payer, 0L);
   }
 
   /** Whether it would need what others wait to spend. */
@@ -89,7 +103,7 @@ final class Earmarks {
               ? beyondItsOwn(candidate, part)
               : 0;
       if (more > 0 && more > freeIn(purse)) {
-        return bind(candidate.call());
+        return !spare(candidate.call());
       }
     }
     return false;
@@ -148,8 +162,11 @@ final class Earmarks {
   }
 
   private long freeIn(Hash purse) {
-    long spokenFor = Demand.saturatedSum(queue.earmarked(purse), taken.getOrDefault(purse, 0L));
-    return Math.max(0, balances.applyAsLong(purse) - spokenFor);
+    return Math.max(0, balances.applyAsLong(purse) - spokenFor(purse));
+  }
+
+  private long spokenFor(Hash purse) {
+    return Demand.saturatedSum(queue.earmarked(purse), taken.getOrDefault(purse, 0L));
   }
 
   private long beyondItsOwn(Candidate candidate, int part) {

@@ -152,7 +152,7 @@ final class Queueing {
   private Spot spotFor(Candidate candidate, ToLongFunction<Hash> balances, Remainders left) {
     Call call = candidate.call();
     List<Amount> earmarks = Earmarks.of(candidate);
-    for (Amount part : Earmarks.bind(call) ? earmarks : List.<Amount>of()) {
+    for (Amount part : Earmarks.spare(call) ? List.<Amount>of() : earmarks) {
       if (part.tokens() > left.leftFor(call, part.purse(), balances.applyAsLong(part.purse()))) {
         return aside(call);
       }

@@ -133,22 +133,25 @@ class EarmarksTest {
     flood();
     exchange.cut(story.block(isEmpty ? 3 : 0, "mill.bid(draw(wallet, %d))".formatted(MONEY), mill));
 
-    exchange.cut(
-        Resigning.with(
-            empty(),
-            it ->
-                Intent.builder(it.domain(), it.program(), it.window(), it.nonce())
-                    .signer(first.name())
-                    .signer(DevelopmentPurses.key(0).publicKey())
-                    .purse(Exchange.wallet(0))
-                    .build()
-                    .approvedBy(first.name(), guarded.keys())
-                    .changingTo(guarded.renewed())));
+    exchange.cut(sponsored(guarded, guarded.renewed()));
     exchange.nowMs += Guardians.DELAY_MS_MIN;
     exchange.cut(Resigning.asRecovery(empty(), taken, Role.SUCCESSORS, taken.keys().getFirst()));
     exchange.settle();
 
     assertThat(exchange.ledger.proveOwners(first.address()).owners()).contains(guarded.renewed());
+  }
+
+  @Test
+  void aChangeOfKeysTakesNoEarmarkFromAnothersPurse() {
+    flood();
+    Entry bid = story.block(0, "mill.bid(draw(wallet, %d))".formatted(MONEY), mill);
+    exchange.cut(bid);
+    Owners first = Owners.first(DevelopmentPurses.key(1).publicKey());
+    Entry change = sponsored(first, first.renewed());
+    exchange.cut(change);
+    exchange.settle();
+
+    assertThat(Stream.of(bid, change).map(exchange::fate)).containsOnly("EXECUTED");
   }
 
   /** Its deposit rises by a unit when user 4 empties the wallet that it is to pay. */
@@ -295,6 +298,20 @@ class EarmarksTest {
 
     assertThat(Stream.of(stuck, draw).map(exchange::fate))
         .containsExactly("unanswered", "EXECUTED");
+  }
+
+  /** A change of user 1's keys, for which user 0's wallet pays. */
+  private Entry sponsored(Owners present, Owners next) {
+    return Resigning.with(
+        empty(),
+        it ->
+            Intent.builder(it.domain(), it.program(), it.window(), it.nonce())
+                .signer(present.name())
+                .signer(DevelopmentPurses.key(0).publicKey())
+                .purse(Exchange.wallet(0))
+                .build()
+                .approvedBy(present.name(), present.keys())
+                .changingTo(next));
   }
 
   private Entry empty() {
