@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tollgate.codec.Recent;
 import tollgate.consensus.Message.Blocks;
@@ -107,10 +108,13 @@ final class Forwarder {
     }
   }
 
-  /** Takes blocks that a neighbour has sent us, and so presumably to all the group. */
-  void onPassedOn(List<Block> blocks) {
+  /**
+   * Takes blocks that a neighbour has sent us, and so presumably to all the group. An id does not
+   * cover the signature, so a copy counts only if a sound one is now held.
+   */
+  void onPassedOn(List<Block> blocks, Predicate<Block.Id> isHeld) {
     if (!standingBy.isEmpty()) {
-      blocks.forEach(block -> standingBy.remove(block.id()));
+      blocks.stream().map(Block::id).filter(isHeld).forEach(standingBy::remove);
     }
   }
 

@@ -155,7 +155,7 @@ final class Routes {
       }
       case LAST -> {
         if (context.groups().of(sender) == context.ownGroup()) {
-          forwarder.onPassedOn(message.blocks());
+          forwarder.onPassedOn(message.blocks(), id -> held.apply(id) != null);
         }
       }
     }

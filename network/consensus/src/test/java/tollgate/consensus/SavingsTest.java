@@ -191,4 +191,22 @@ final class SavingsTest {
     assertThat(passedOn).containsExactly(sound.id());
     assertThat(count(member, "peers_ignored")).isOne();
   }
+
+  @Test
+  void norDoesANeighboursForgedCopyMakeItDropTheSoundOne() {
+    Cluster cluster = new Cluster(1, 24, Tuning.STANDARD);
+    cluster.awaitReady();
+    Cluster.Member member = cluster.get((cluster.leader().index + 1) % 24);
+    int lane = (member.index + 1) % 24;
+    int liar = (member.index + 4) % 24;
+    var domain = cluster.committee.domain();
+    Block sound = Block.sign(lane, 1, new byte[1], domain, FakeSignatures.signer(lane));
+    Block forged = Block.sign(lane, 1, new byte[1], domain, FakeSignatures.signer(liar));
+
+    member.consensus.onFrame(lane, new Blocks(Hop.TO_CREW, 2, List.of(sound)).toFrame());
+    member.consensus.onFrame(liar, new Blocks(Hop.LAST, List.of(forged)).toFrame());
+    cluster.world.runFor(SECOND / 10);
+
+    assertThat(count(member, "bundles_stood_in_for")).isOne();
+  }
 }
