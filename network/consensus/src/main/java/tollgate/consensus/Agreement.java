@@ -89,6 +89,11 @@ final class Agreement {
     votesToResend = votes;
   }
 
+  void inherit(Legacy legacy) {
+    attendance.onHeard(legacy.present());
+    legacy.leader().ifPresent(pacemaker::giveFirstTermTo);
+  }
+
   int leader() {
     return context.terms().leaderOf(certificates.currentView());
   }
@@ -346,6 +351,10 @@ final class Agreement {
     if (voter.hasSkipped(view) || certificates.hasFailedSinceFinal()) {
       return new int[0];
     }
+    if (view == 1) {
+      // The last epoch's leader may still be being elected.
+      return new int[] {pacemaker.election().favouriteFor(0)};
+    }
     int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
     return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};
   }
@@ -404,7 +413,9 @@ final class Agreement {
       attendance.onView(certificate.votes(), proposer.isStalled(viewBefore));
     }
     if (ballot.kind() == Kind.SKIP && certificates.currentView() > viewBefore) {
-      lanes.rosters().onSkip(certificates.currentView(), certificate.votes().voters());
+      lanes
+          .rosters()
+          .onBreak(certificates.currentView(), Cut.FULL_BYTES, certificate.votes().voters());
     }
     order.clocks().onVoted(certificate.votes().voters());
     relay.onCertificate(certificate);

@@ -4,10 +4,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tollgate.host.Loop;
 
 /**
  * Our wall clock, and what peers have lately said of theirs. The others tell a leader which time a
@@ -115,14 +113,7 @@ final class Clocks {
 
   /** A final cut's time, and what has passed since. It is never ahead unless that cut was. */
   long passedMs() {
-    return passedClock().getAsLong();
-  }
-
-  /** The same, for any thread. */
-  LongSupplier passedClock() {
-    long offsetMs = ledgerOffsetMs;
-    Loop loop = context.loop();
-    return () -> Math.max(0, offsetMs + loop.nowMicros() / 1000);
+    return Math.max(0, ledgerOffsetMs + context.nowMicros() / 1000);
   }
 
   void onPassed(long timeMs) {

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -28,6 +27,7 @@ public final class Consensus implements Ordering {
   private long votedView;
   private @Nullable String proofOfAge;
   private boolean isUnbroken;
+  private Optional<Legacy> legacy = Optional.empty();
   private final BitSet survivors = new BitSet();
 
   public Consensus(
@@ -77,9 +77,10 @@ public final class Consensus implements Ordering {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   @Override
   public void start(Anchor anchor) {
-    trace.read().ifPresent(it -> inheritTime(it.passedMs()));
+    trace.read().ifPresent(it -> clocks.onPassed(it.passedMs()));
     run = new Run(host, context, application, anchor, clocks, trust, trace);
     run.begin(votedView, survivors, isUnbroken);
+    legacy.filter(_ -> isUnbroken).ifPresent(run::inherit);
     if (proofOfAge != null) {
       run.onOldDisk(proofOfAge);
     }
@@ -146,14 +147,14 @@ public final class Consensus implements Ordering {
     isUnbroken = true;
   }
 
-  /** A time that has passed, whatever wall clocks say. It runs on after this has stopped. */
-  public LongSupplier passedMs() {
-    return clocks.passedClock();
-  }
-
-  /** Before the start: takes the {@link #passedMs} of the epoch before, in this process. */
-  public void inheritTime(long passedMs) {
-    clocks.onPassed(passedMs);
+  /**
+   * Before the start: takes what an earlier epoch has learnt in this process. That is the time that
+   * has passed, whatever wall clocks say, the pace, and any {@link Legacy}.
+   */
+  public void inherit(Consensus before) {
+    clocks.onPassed(before.clocks.passedMs());
+    context.pace().inherit(before.context.pace());
+    legacy = Optional.ofNullable(before.run).flatMap(it -> it.legacyFor(context));
   }
 
   /**

@@ -82,28 +82,32 @@ final class Election {
 
   /**
    * Nominates someone for a term that needs a stand-in, once it is known whom. An epoch's first
-   * leader is often only a moment late, so its term gets none.
+   * leader is often only a moment late, so its term gets none but by a {@link Legacy}.
    *
    * @param isPlanned whether the term before is ending, or has ended, with no fault
    * @return whether a mandate may still come
    */
   boolean fill(long vacant, boolean isPlanned, LongPredicate hasDeclined) {
-    if (vacant == 0 || !isOpen(vacant)) {
+    Choice choice = choicesByTerm.get(vacant);
+    if ((vacant == 0 && choice == null) || !isOpen(vacant)) {
       return false;
     }
-    Choice choice = choicesByTerm.get(vacant);
     if (choice != null) {
       return !patience.hasPassed(WAIT, choice.atMicros);
     }
     IntStream neighbours = isPlanned ? neighboursOf(vacant, hasDeclined) : IntStream.empty();
     OptionalInt first = firstNotAway(IntStream.concat(neighbours, drawnFor(vacant)));
     if (first.isPresent() && rollCall.hasAnswered(first.getAsInt())) {
-      choicesByTerm.put(vacant, new Choice(first.getAsInt(), context.nowMicros()));
-      Nomination own = sign(terms.firstViewOf(vacant), first.getAsInt());
-      context.peers().send(own.member(), own);
-      onNomination(context.self(), own);
+      nominate(vacant, first.getAsInt());
     }
     return first.isPresent();
+  }
+
+  void nominate(long vacant, int member) {
+    choicesByTerm.put(vacant, new Choice(member, context.nowMicros()));
+    Nomination own = sign(terms.firstViewOf(vacant), member);
+    context.peers().send(member, own);
+    onNomination(context.self(), own);
   }
 
   /**

@@ -65,6 +65,19 @@ final class Lanes {
     inquiry = new Inquiry(context, order);
   }
 
+  Optional<Legacy> legacyFor(Context next) {
+    return Optional.ofNullable(rosters.ofFinal(next.committee().start().height()))
+        .map(last -> Legacy.of(context, last, ownLane.paceMicros(), next));
+  }
+
+  /** The first crews carry all that has come since the last cut, so there are more of them. */
+  void inherit(Legacy legacy) {
+    long sinceMs = Math.max(0, order.clocks().ownMs() - context.committee().start().timeMs());
+    long bytes = context.pace().bytesIn(1000 * sinceMs);
+    rosters.onBreak(order.certificates().currentView(), bytes, legacy.present());
+    ownLane.setPaceMicros(legacy.blockMicros());
+  }
+
   Fitness fitness() {
     return fitness;
   }

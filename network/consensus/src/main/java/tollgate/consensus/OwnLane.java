@@ -131,6 +131,14 @@ final class OwnLane {
     windowStartMicros = context.nowMicros();
   }
 
+  long paceMicros() {
+    return paceMicros;
+  }
+
+  void setPaceMicros(long micros) {
+    paceMicros = micros;
+  }
+
   /** Makes a block as soon as the pace allows, if a payload waits then. */
   void offer() {
     long atMicros = onBeatMicros().orElse(madeMicros + gapMicros());

@@ -42,6 +42,22 @@ final class Pace {
     this.cutMicros = cutMicros;
   }
 
+  /** Goes on from the epoch before, whose cuts were as large, on the same links and disks. */
+  void inherit(Pace before) {
+    certifyStrain = before.certifyStrain;
+    seenSlowdown = before.seenSlowdown;
+    finalTimeMs = before.finalTimeMs;
+    roundTripMicros = before.roundTripMicros;
+    lastSyncMicros = before.lastSyncMicros;
+    syncMicros = before.syncMicros;
+    fullness = before.fullness;
+  }
+
+  /** About what all lanes together take in so much time, if the load stays as it has been. */
+  long bytesIn(long micros) {
+    return (long) (fullness * Cut.FULL_BYTES * micros / cutMicros);
+  }
+
   /** From 1 to {@link #SLOWDOWN_MAX}. */
   double slowdown() {
     return slowdownFor(runStrain);

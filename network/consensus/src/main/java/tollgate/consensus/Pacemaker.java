@@ -124,6 +124,14 @@ final class Pacemaker {
     forgive();
   }
 
+  /** See {@link Legacy#leader}. */
+  void giveFirstTermTo(int member) {
+    if (context.peers().isLinked(member)) {
+      abandon(0);
+      election.nominate(0, member);
+    }
+  }
+
   void onBrake(boolean isOn) {
     time.onBrake(isOn);
   }

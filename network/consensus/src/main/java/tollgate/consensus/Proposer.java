@@ -86,12 +86,12 @@ final class Proposer {
   }
 
   /**
-   * Sends a proposal through its relays. An epoch's first goes to everyone instead. The first after
-   * a skip goes to everyone too, to be heard at once, but leaves its blocks to the relays.
+   * Sends a proposal through its relays. The first of an epoch, or after a skip, goes to everyone
+   * too, to be heard at once. It leaves its blocks to the relays, since many may have been waiting.
    */
   void send(Proposal proposal, Roster roster) {
     boolean isFirst = proposal.cut().height() == context.committee().start().height() + 1;
-    if (!context.usesRelays() || isFirst) {
+    if (!context.usesRelays()) {
       sendToAll(proposal);
       return;
     }
@@ -101,7 +101,7 @@ final class Proposer {
             roster.onDuty(Duty.PROPOSAL),
             proposal.carrying(proposal.certificates(), proposal.blocks(), true));
     forward(context.self(), proposal, roster);
-    if (!proposal.certificates().isEmpty()) {
+    if (isFirst || !proposal.certificates().isEmpty()) {
       context.peers().sendToAll(proposal.carrying(proposal.certificates(), List.of(), false));
     }
     relayed.add(new Sent(proposal, context.nowMicros()));

@@ -13,11 +13,11 @@ final class Rosters {
   private final Groups groups;
   private final NavigableMap<Long, Roster> byView = new TreeMap<>();
   private final NavigableMap<Long, Roster> byHeight = new TreeMap<>();
-  private Roster afterSkip;
+  private Roster afterBreak;
 
   Rosters(Groups groups, Cut first) {
     this.groups = groups;
-    afterSkip = onCut(first);
+    afterBreak = onCut(first);
   }
 
   Roster onCut(Cut cut) {
@@ -28,9 +28,15 @@ final class Rosters {
     return roster;
   }
 
-  /** Until the next term has a cut, blocks go through those who voted to skip the last. */
-  void onSkip(long nextView, BitSet voters) {
-    afterSkip = new Roster(nextView, Cut.FULL_BYTES, voters, groups);
+  /**
+   * From a skip or a handover until the next cut, blocks go through those who are known to be up.
+   */
+  void onBreak(long nextView, long waitingBytes, BitSet up) {
+    afterBreak = new Roster(nextView, waitingBytes, up, groups);
+  }
+
+  @Nullable Roster ofFinal(long height) {
+    return byHeight.get(height);
   }
 
   void onFinal(Cut cut) {
@@ -49,7 +55,7 @@ final class Rosters {
   /** The newest roster up to a view. Later ones may come from a leader whose turn never comes. */
   Roster newest(long viewMax) {
     var newest = byView.floorEntry(viewMax);
-    return newest == null || newest.getKey() < afterSkip.view() ? afterSkip : newest.getValue();
+    return newest == null || newest.getKey() < afterBreak.view() ? afterBreak : newest.getValue();
   }
 
   private static void trim(NavigableMap<Long, Roster> rosters) {

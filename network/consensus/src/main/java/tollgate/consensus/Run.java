@@ -120,6 +120,15 @@ final class Run implements Recovery.Progress {
     context.loop().after(0, this::onTick);
   }
 
+  Optional<Legacy> legacyFor(Context next) {
+    return lanes.legacyFor(next);
+  }
+
+  void inherit(Legacy legacy) {
+    lanes.inherit(legacy);
+    agreement.inherit(legacy);
+  }
+
   void onMessage(int peer, Message message) {
     if (recovery.mayVote()) {
       route(peer, message);

@@ -34,6 +34,7 @@ import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Network;
+import tollgate.host.ScopedLoop;
 import tollgate.host.fake.FakeLinks;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
@@ -57,7 +58,7 @@ final class Cluster {
 
   record Wait(int member, long sentMicros, long micros) {}
 
-  private record Slot(int voter, Ballot.Kind kind, long number) {}
+  private record Slot(boolean hasMoved, int voter, Ballot.Kind kind, long number) {}
 
   final World world;
   final FakeLinks links;
@@ -108,6 +109,8 @@ final class Cluster {
   private final Map<Slot, Hash> votesSeen = new HashMap<>();
   private final Costs costs;
   private long submitted;
+  private long changeNumber = -1;
+  private @Nullable Committee next;
   private long measuredFromMicros;
 
   Cluster(long seed, int size, Tuning tuning) {
@@ -168,6 +171,13 @@ final class Cluster {
     return newest().content().present();
   }
 
+  /** Has a member propose a change, after which all go on with the same seats in a new epoch. */
+  void changeCommittee(Member proposer) {
+    changeNumber = submitted;
+    endsEpoch = block -> Member.numbersIn(block).contains(changeNumber);
+    proposer.submit();
+  }
+
   /** Forgets the waits of all that has been submitted, and the cores' work so far. */
   void measureFromNow() {
     waits.clear();
@@ -219,7 +229,8 @@ final class Cluster {
 
   private long carry(int from, int to, byte[] frame) {
     bytesSent += frame.length;
-    if (to == (from + 1) % members.size() || members.size() < 50) {
+    boolean isMessage = frame != Farewells.FRAME;
+    if (isMessage && (to == (from + 1) % members.size() || members.size() < 50)) {
       switch (Message.fromFrame(frame)) {
         case Message.Vote vote -> note(from, vote.votes());
         case Message.Appeal appeal -> appeal.votes().forEach(vote -> note(from, vote));
@@ -228,8 +239,8 @@ final class Cluster {
     }
     costs.charge(Costs.SEND_MICROS + Costs.BYTE_MICROS * frame.length);
     return isCut.test(from, to)
-            || (isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
-            || (loss != null && loss.takes(from, to, Message.fromFrame(frame)))
+            || (isMessage && isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
+            || (isMessage && loss != null && loss.takes(from, to, Message.fromFrame(frame)))
         ? FakeLinks.LinkConditions.LOST
         : get(from).core.taskMicros()
             + get(from).queueMicros(frame)
@@ -244,12 +255,13 @@ final class Cluster {
   private void note(int sender, Votes votes) {
     if (votes.count() == 1 && votes.voters().get(sender)) {
       Ballot ballot = votes.ballot();
-      Slot slot = new Slot(sender, ballot.kind(), ballot.number());
+      boolean hasMoved = get(sender).hasMoved();
+      Slot slot = new Slot(hasMoved, sender, ballot.kind(), ballot.number());
       assertThat(votesSeen.computeIfAbsent(slot, _ -> ballot.digest())).isEqualTo(ballot.digest());
       if (ballot.kind() == Ballot.Kind.SKIP || ballot.kind() == Ballot.Kind.FINALIZE) {
         Ballot.Kind other =
             ballot.kind() == Ballot.Kind.SKIP ? Ballot.Kind.FINALIZE : Ballot.Kind.SKIP;
-        assertThat(votesSeen).doesNotContainKey(new Slot(sender, other, ballot.number()));
+        assertThat(votesSeen).doesNotContainKey(new Slot(hasMoved, sender, other, ballot.number()));
       }
     }
   }
@@ -274,7 +286,11 @@ final class Cluster {
     private final Map<Long, Long> waiting = new HashMap<>();
     private final Map<Long, Long> heights = new HashMap<>();
 
-    private final Disk thinDisk = new ThinDisk();
+    private Disk thinDisk = new ThinDisk();
+    private ScopedLoop epochLoop;
+    private Farewells farewells;
+    private @Nullable Votes newestCertified;
+    private long movedMicros = -1;
     private final Map<Integer, Tcp> tcp = new HashMap<>();
     private @Nullable Threads threads;
     private long certifiedHeight;
@@ -311,9 +327,8 @@ final class Cluster {
       threads = machine == null ? null : new Threads(machine, loop, core, costs.scale());
       // Or whoever ran last would pay for reading this disk.
       costs.running = core;
-      Host host = new Host(core, this, diskInUse(), world.random().split());
-      consensus =
-          new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);
+      join(committee);
+      farewells = new Farewells((peer, frame) -> consensus.onFrame(peer, frame));
       executedHeight = snapshot.height();
       busyMicros = 0;
       ranMicros = core.nowMicros();
@@ -329,7 +344,8 @@ final class Cluster {
               core.submit(
                   () -> {
                     costs.charge(Costs.RECEIVE_MICROS + Costs.BYTE_MICROS * frame.length);
-                    consensus.onFrame(peer, frame);
+                    costs.charge(frame == Farewells.FRAME ? Costs.HELLO_MICROS : 0);
+                    farewells.onFrame(peer, frame);
                   }));
       if (isCopy) {
         consensus.doubtDisk();
@@ -339,6 +355,56 @@ final class Cluster {
       if (threads == null) {
         collectGarbage();
       }
+    }
+
+    private void join(Committee ours) {
+      epochLoop = new ScopedLoop(core);
+      Host host = new Host(epochLoop, this, diskInUse(), world.random().split());
+      consensus =
+          new Consensus(host, ours, costs.metered(FakeSignatures.signer(index)), tuning, this);
+    }
+
+    boolean hasMoved() {
+      return movedMicros >= 0;
+    }
+
+    /** When it went on to the next epoch. */
+    long movedMicros() {
+      return movedMicros;
+    }
+
+    private boolean isAtHandover() {
+      return hasEnded && changeNumber >= 0;
+    }
+
+    /** As a validator does once its own result for the last cut is certified. */
+    private void moveOnIfDue() {
+      if (!isAtHandover() || certifiedHeight < executedHeight || newestCertified == null) {
+        return;
+      }
+      Cut last = history.get(executedHeight).cut();
+      var start = new Committee.Start(last.height(), last.timeMs(), last.hash());
+      next = next == null ? committee.followedBy(committee.members(), start).alone() : next;
+      consensus.sayLastWords(newestCertified);
+      epochLoop.close();
+      costs.charge(Costs.MOVE_MICROS);
+      movedMicros = core.nowMicros();
+      members.stream().filter(it -> it != this).forEach(it -> send(it.index, Farewells.FRAME));
+      disk = new MemoryDisk();
+      thinDisk = new ThinDisk();
+      Consensus.format(diskInUse());
+      Consensus before = consensus;
+      join(next);
+      hasEnded = false;
+      waiting.keySet().stream()
+          .filter(it -> !heights.containsKey(it) && !queuedPaddingBytes.containsKey(it))
+          .sorted()
+          .forEach(it -> enqueue(it, usualPaddingBytes()));
+      consensus.carryOn();
+      consensus.inherit(before);
+      consensus.start(Anchor.genesis(next));
+      consensus.offer();
+      farewells.moveOn().forEach(core::submit);
     }
 
     private Disk diskInUse() {
@@ -411,14 +477,22 @@ final class Cluster {
     }
 
     void submit() {
-      submit(costs.scale() > 0 ? Costs.DEPLOYMENT_BYTES : 0);
+      submit(usualPaddingBytes());
+    }
+
+    private int usualPaddingBytes() {
+      return costs.scale() > 0 ? Costs.DEPLOYMENT_BYTES : 0;
+    }
+
+    private void enqueue(long number, int paddingBytes) {
+      queuedPaddingBytes.put(number, paddingBytes);
+      queue.add(number);
     }
 
     void submit(int paddingBytes) {
-      queuedPaddingBytes.put(submitted, paddingBytes);
-      queue.add(submitted);
+      enqueue(submitted, paddingBytes);
       waiting.put(submitted++, world.nowMicros());
-      loop.run(() -> core.submit(consensus::offer));
+      loop.run(() -> core.submit(() -> consensus.offer()));
     }
 
     @Override
@@ -480,6 +554,10 @@ final class Cluster {
 
     @Override
     public void onFinal(FinalCut cut) {
+      if (changeNumber >= 0 && !hasMoved() && followsLast()) {
+        assertThat(cut.blocks()).as("final blocks after the last cut").isEmpty();
+        return;
+      }
       long height = cut.cut().height();
       assertThat(height).isEqualTo(executedHeight + toRun.size() + 1);
       assertThat(history.computeIfAbsent(height, _ -> cut.anchor()).cut().hash())
@@ -489,6 +567,10 @@ final class Cluster {
         busySinceMicros = core.nowMicros();
         runSoon();
       }
+    }
+
+    private boolean followsLast() {
+      return hasEnded || toRun.stream().flatMap(it -> it.blocks().stream()).anyMatch(endsEpoch);
     }
 
     /** One cut a turn, since a real validator's loop goes on while it has cuts to run. */
@@ -516,7 +598,11 @@ final class Cluster {
           measuredBusyMicros()
               + Math.max(0, core.nowMicros() - Math.max(busySinceMicros, ranMicros));
       ranMicros = core.nowMicros();
-      core.after(signingDelayMicros, () -> consensus.signCheckpoint(height, cut.cut().hash()));
+      Consensus signer = consensus;
+      epochLoop.after(signingDelayMicros, () -> signer.signCheckpoint(height, cut.cut().hash()));
+      if (isAtHandover()) {
+        core.after(0, this::moveOnIfDue);
+      }
       if (!toRun.isEmpty()) {
         runSoon();
       }
@@ -535,6 +621,10 @@ final class Cluster {
     @Override
     public void onCheckpoint(Certificate certificate) {
       certifiedHeight = certificate.ballot().number();
+      newestCertified = certificate.votes();
+      if (isAtHandover()) {
+        core.after(0, this::moveOnIfDue);
+      }
       for (Long payload : List.copyOf(waiting.keySet())) {
         if (heights.getOrDefault(payload, Long.MAX_VALUE) <= certificate.ballot().number()) {
           long sentMicros = waiting.remove(payload);

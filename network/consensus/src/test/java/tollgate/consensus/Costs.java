@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.Scheme;
 import tollgate.crypto.Signer;
@@ -24,6 +25,11 @@ final class Costs {
   static final double RUN_DEPLOYMENT_MICROS = 70;
   static final double RUN_CUT_MICROS = 1_000;
   static final double HANDSHAKE_MICROS = 1_500;
+
+  /** To leave an epoch and enter the next, in code that has never run, and to greet each peer. */
+  static final double MOVE_MICROS = 150_000;
+
+  static final double HELLO_MICROS = 300;
   static final double COLLECTION_MICROS = 14_000;
 
   /** On a {@link Machine}, for each deployment: as 300 real validators ran services. */
@@ -90,6 +96,11 @@ final class Costs {
         boolean isOneKey = first.members().equals(second.members());
         charge(BLS_VERIFY_MICROS * (isOneKey ? 1.15 : 1.4));
         return scheme.areBothTrue(first, second);
+      }
+
+      @Override
+      public Scheme forMembers(List<Member> members) {
+        return metered(scheme.forMembers(members));
       }
 
       @Override

@@ -33,6 +33,7 @@ record Outage(Cluster cluster, int perSecond) {
   void begin(String... fault) {
     switch (fault[0]) {
       case "none" -> {}
+      case "handover" -> cluster.changeCommittee(cluster.leader());
       case "kill", "silence" -> {
         if (fault.length == 1) {
           takeRegion();

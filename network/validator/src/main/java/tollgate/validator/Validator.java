@@ -374,7 +374,7 @@ public final class Validator implements Network.Receiver {
       ordering().carryOn();
     }
     if (wasMember && !isFollower()) {
-      consensus().inheritTime(before.voter().ordering().passedMs().getAsLong());
+      consensus().inherit(before.voter().ordering());
       if (before.succession.hasServed()) {
         presumeDiskCurrent();
         if (before.ordering().isReady()) {
