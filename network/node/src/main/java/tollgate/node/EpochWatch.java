@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -23,6 +26,7 @@ import tollgate.validator.epoch.Succession;
 /**
  * Notices that a validator's epoch has ended, and says when to move on. Links join only validators
  * of one epoch, so one that stands still asks the others' APIs whether they have left without it.
+ * So does one to whom more have said farewell than can lie, however many cuts it has left to run.
  * What they send in the place of a link, and a newer network file, it looks at at once.
  */
 final class EpochWatch {
@@ -43,6 +47,10 @@ final class EpochWatch {
 
   private final BiConsumer<NodeFiles, Committee> moveOn;
   private final Consumer<Committee> leave;
+
+  /** Those who have said farewell, the nearest first. Each goes to the end when it is asked. */
+  private final SequencedSet<Integer> gone = new LinkedHashSet<>();
+
   private volatile NetworkFile file;
   private Lineage newest;
   private long height = -1;
@@ -111,6 +119,10 @@ final class EpochWatch {
     tidings = unverified;
   }
 
+  void onFarewell(int peer) {
+    gone.add(peer);
+  }
+
   /** One that has run its epoch to the end takes the next, whose cuts it may yet be fed. */
   private Lineage nextEpoch() {
     return (validator.isFollower() && hasRunLastCut()) || validator.needsNextEpoch()
@@ -152,21 +164,32 @@ final class EpochWatch {
     }
     // Restored disks that are a quorum of an ended epoch would never stand still.
     boolean hasWord = tidings != null || file.currentEpoch() > newest.network().currentEpoch();
-    if ((hasWord || now - movedMicros >= STILL_MICROS) && now >= askMicros && asking < ASKING_MAX) {
+    boolean isLeftBehind = gone.size() > validator.committee().faultsMax() && epochsAhead() == 0;
+    if ((hasWord || isLeftBehind || now - movedMicros >= STILL_MICROS)
+        && now >= askMicros
+        && asking < ASKING_MAX) {
       askMicros = now + ASK_MICROS;
       asking++;
       Lineage known = newest;
       byte[] told = tidings;
       tidings = null;
+      Optional<URI> informant = isLeftBehind ? Optional.of(nextOfTheGone()) : Optional.empty();
       Thread.ofVirtual()
           .start(
               () -> {
                 Lineage believed = believe(known, told);
                 Lineage heard =
-                    believed.epochsSince(known.network()) > 0 ? believed : askAnyone(believed);
+                    believed.epochsSince(known.network()) > 0
+                        ? believed
+                        : askAnyone(believed, informant);
                 loop.after(0, () -> onHeard(heard));
               });
     }
+  }
+
+  private URI nextOfTheGone() {
+    gone.addLast(gone.getFirst());
+    return files.network().validators().get(gone.getLast()).api();
   }
 
   private void onHeard(Lineage heard) {
@@ -187,7 +210,7 @@ final class EpochWatch {
   }
 
   /** The network with whatever true handovers our network file, or else one validator, adds. */
-  private Lineage askAnyone(Lineage known) {
+  private Lineage askAnyone(Lineage known, Optional<URI> informant) {
     try {
       NetworkFile read = NetworkFile.read(files.config().network());
       Lineage told = known.following(read.handovers());
@@ -198,7 +221,7 @@ final class EpochWatch {
           sources.isEmpty()
               ? told.network().validators().stream().map(NetworkFile.Seat::api).toList()
               : sources;
-      URI api = apis.get(ThreadLocalRandom.current().nextInt(apis.size()));
+      URI api = informant.orElse(apis.get(ThreadLocalRandom.current().nextInt(apis.size())));
       return told.epochsSince(known.network()) == 0
           ? known.following(HandoverQuery.ask(api, known.network().currentEpoch(), ANSWER_TIME_MAX))
           : told;

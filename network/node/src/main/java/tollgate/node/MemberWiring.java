@@ -143,7 +143,8 @@ final class MemberWiring implements Wiring {
     validator.seekCutsAt(apis.size(), new SourceLinks(timers, apis));
     validator.start();
     keepMarking(validator, mark, reach);
-    mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));
+    mesh.exchange(
+        new Tidings(files.network().handovers(), epochWatch::onTidings, epochWatch::onFarewell));
     mesh.start(validator);
     new ConsentWatch(timers, validator, new ConsentSlip(files.config().data())).tick();
   }

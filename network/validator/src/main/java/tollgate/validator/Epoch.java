@@ -26,11 +26,13 @@ import tollgate.crypto.Member;
 import tollgate.crypto.Signer;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.host.Network;
 import tollgate.host.ScopedLoop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.door.Lane;
+import tollgate.validator.epoch.Afterlinks;
 import tollgate.validator.epoch.Challenge;
 import tollgate.validator.epoch.LastCuts;
 import tollgate.validator.epoch.Succession;
@@ -105,6 +107,7 @@ final class Epoch implements Feeder.Origin {
   private boolean isEarlierOpen;
   private boolean isLeft;
   private Optional<LastCuts> lastCuts = Optional.empty();
+  private Optional<Afterlinks> afterlinks = Optional.empty();
   private Optional<Colleagues> colleagues = Optional.empty();
   private boolean hasClearedEarlier;
   private long prunedHeight;
@@ -316,6 +319,13 @@ final class Epoch implements Feeder.Origin {
           }
         };
     lastCuts = Optional.of(new LastCuts(host, committee, placeCount, places, take));
+    Network.Receiver answers =
+        (peer, frame) -> {
+          if (!isLeft) {
+            lasting.keeper().onFrame(peer, frame, this);
+          }
+        };
+    afterlinks = Optional.of(new Afterlinks(host.network(), places, answers));
     var others = new Colleagues(orderingLoop, host.network(), places, peers.all());
     colleagues = Optional.of(others);
     Host timed = new Host(orderingLoop, host.network(), host.disk(), host.random());
@@ -361,6 +371,14 @@ final class Epoch implements Feeder.Origin {
     lastCuts = Optional.empty();
   }
 
+  /** Once the epoch has ended, a leap leads at most to the cut before its last. */
+  boolean hasCutsToSkip() {
+    Handover ended = succession.handover().orElse(null);
+    return ended == null
+        || (lasting.executor().executedHeight() < ended.last().height() - 1
+            && (!peers.isMember() || (lastCuts.isPresent() && !hasLeft())));
+  }
+
   /** Reads the ordering's files, whose cuts an earlier run may have signed. */
   void startOrdering(Anchor anchor) {
     ordering().start(anchor);
@@ -375,6 +393,9 @@ final class Epoch implements Feeder.Origin {
         () ->
             executor.finalHeight() > executor.executedHeight()
                 || peers.linked().size() + 1 < committee.quorum());
+    if (succession.handover().isPresent() && hasCutsToSkip()) {
+      afterlinks.ifPresent(peers::reachBy);
+    }
     if (lasting.executor().ledger().isPresent()) {
       succession
           .handover()
@@ -492,6 +513,7 @@ final class Epoch implements Feeder.Origin {
       Executor executor = lasting.executor();
       return recovery.isLoading()
           || leaping.isMidway()
+          || leaper.mayYetGain()
           || lasting.keeper().writer.isWriting()
           || (ordering() instanceof Feed feed && feed.insistsOnNextCut() && !executor.hasEnded())
           || (executor.ledger().isPresent()

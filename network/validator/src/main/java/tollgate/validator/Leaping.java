@@ -85,7 +85,8 @@ final class Leaping implements Leaper.Patient {
   private boolean maySkipCuts() {
     return !lasting.settings().retention().isArchive()
         && !lasting.certifier().isStopped()
-        && !executor.hasEnded();
+        && !executor.hasEnded()
+        && epoch.hasCutsToSkip();
   }
 
   @Override

@@ -52,6 +52,9 @@ final class Link extends ChannelInboundHandlerAdapter {
 
     void onTidings(byte[] frame);
 
+    /** Says that a peer has left our epoch. */
+    void onFarewell(int peer);
+
     void onLinked(Link link, byte[] certificate);
 
     void onFrame(int peer, byte[] frame);
@@ -276,7 +279,9 @@ final class Link extends ChannelInboundHandlerAdapter {
         } else if (awaitsHello) {
           onHello(frame);
         } else if (Arrays.equals(frame, FAREWELL)) {
-          farewellsAhead++;
+          if (++farewellsAhead > 0) {
+            owner.onFarewell(peer);
+          }
         } else if (farewellsAhead == 0) {
           onFrame(frame);
         }

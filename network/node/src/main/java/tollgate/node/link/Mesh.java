@@ -398,6 +398,11 @@ public final class Mesh implements Network {
     }
 
     @Override
+    public void onFarewell(int peer) {
+      loop.guard(() -> tidings.onFarewell().accept(peer));
+    }
+
+    @Override
     public void onLinked(Link link, byte[] certificate) {
       Link old = links[link.peer()];
       boolean isAnother = processes.onLinked(link.peer(), Hash.of(certificate));

@@ -3,6 +3,7 @@ package tollgate.node.link;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import tollgate.crypto.Committee;
 import tollgate.protocol.Handover;
 
@@ -11,9 +12,10 @@ import tollgate.protocol.Handover;
  * ended is sent that epoch's handover, in the place of a link.
  *
  * @param onHeard takes what a peer sent us in that place, unverified, on the loop
+ * @param onFarewell takes a linked peer that says it has moved on without us, on the loop
  */
-public record Tidings(List<Handover> handovers, Consumer<byte[]> onHeard) {
-  static final Tidings NONE = new Tidings(List.of(), _ -> {});
+public record Tidings(List<Handover> handovers, Consumer<byte[]> onHeard, IntConsumer onFarewell) {
+  static final Tidings NONE = new Tidings(List.of(), _ -> {}, _ -> {});
 
   /** A lineup of the largest size, with its checkpoint and certificate. */
   static final int BYTES_MAX = 1_536 << 10;

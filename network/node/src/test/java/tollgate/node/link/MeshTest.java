@@ -19,10 +19,12 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.logging.Logger;
@@ -391,7 +393,12 @@ class MeshTest {
     second.send(0, new byte[] {0});
     first.arrivals.take();
 
+    var gone = new CompletableFuture<Integer>();
+    second.loop.after(
+        0, () -> second.mesh.exchange(new Tidings(List.of(), _ -> {}, gone::complete)));
+    second.settle();
     var firsts = first.moveTo(next);
+    assertThat(gone).succeedsWithin(Duration.ofSeconds(Station.PATIENCE_SECONDS)).isEqualTo(0);
     second.send(0, new byte[100_000]);
     Bytes early = Bytes.wrap(new byte[1 << 20]);
     first.send(0, early.array());

@@ -13,7 +13,8 @@
  *   <li>It saves the last state behind the new cuts. Only then does it <i>settle</i>: it records
  *       the new epoch for its next start, and deletes the old one's votes, and in time its cuts. It
  *       moves no further, and names no later snapshot, until it has. One that lacks the last state
- *       settles first, and then fetches it.
+ *       settles first, and then fetches it. That is the last resort of one that trails: first it
+ *       tries to get there by a leap and the {@link tollgate.validator.epoch.LastCuts}.
  * </ol>
  *
  * <h2>Why it is safe</h2>

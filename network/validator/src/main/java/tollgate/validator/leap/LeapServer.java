@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Anchor;
@@ -43,10 +46,13 @@ public final class LeapServer {
   private final ServedChanges toPeers;
   private final ServedChanges toGuests;
 
-  /** With no height missing, and none but the first that ends an epoch. */
+  /** With no height missing. */
   private final NavigableMap<Long, Checkpoint> checkpoints = new TreeMap<>();
 
   private final NavigableMap<Long, Landing> landings = new TreeMap<>();
+
+  /** The heights that end an epoch. A route stops just short of one, so its asker runs that cut. */
+  private final NavigableSet<Long> endings = new TreeSet<>();
 
   /** {@code changes} gives those of the ledger that is open. */
   public LeapServer(Loop loop, Supplier<Optional<RecentChanges>> changes) {
@@ -65,26 +71,29 @@ public final class LeapServer {
   public void onCertified(Certified certified) {
     Checkpoint below = certified.cuts().getFirst().previous();
     Executed last = certified.cuts().getLast();
-    if (checkpoints.isEmpty() || checkpoints.lastKey() != below.height() || last.ending() != null) {
+    if (checkpoints.isEmpty() || checkpoints.lastKey() != below.height()) {
       checkpoints.clear();
       landings.clear();
     }
+    long newest = last.ending() == null ? last.height() : last.height() - 1;
     if (last.ending() != null) {
-      return;
+      endings.add(last.height());
     }
     checkpoints.put(below.height(), below);
     certified.cuts().forEach(cut -> checkpoints.put(cut.height(), cut.checkpoint()));
-    if (below.height() / HEIGHTS_PER_LANDING == last.height() / HEIGHTS_PER_LANDING) {
+    if (below.height() < newest
+        && below.height() / HEIGHTS_PER_LANDING == newest / HEIGHTS_PER_LANDING) {
       landings.computeIfPresent(below.height(), (_, it) -> it.isLogged ? it : null);
     }
     for (Executed cut : certified.cuts()) {
       boolean isLogged = changes.get().filter(it -> it.isLogged(cut.height())).isPresent();
-      if (isLogged || cut.height() == last.height()) {
+      if (cut.ending() == null && (isLogged || cut.height() == newest)) {
         landings.put(cut.height(), new Landing(cut.anchor(), certified.votes(), isLogged));
       }
     }
     checkpoints.headMap(last.height() - RecentChanges.HEIGHTS_MAX).clear();
     landings.headMap(checkpoints.firstKey()).clear();
+    endings.headSet(checkpoints.firstKey()).clear();
   }
 
   /** What makes the reply, on a worker. */
@@ -159,7 +168,8 @@ public final class LeapServer {
     }
     long readBytesMax = (long) READ_PER_MERGED_BYTE * bytesWanted;
     NavigableMap<Long, Long> sizes = new TreeMap<>();
-    for (Landing next : landings.tailMap(after, false).values()) {
+    long end = Objects.requireNonNullElse(endings.higher(after), Long.MAX_VALUE);
+    for (Landing next : landings.subMap(after, false, end, false).values()) {
       OptionalLong bytes = recent.sizeBytes(after, next.anchor.height());
       if (!sizes.isEmpty() && next.isLogged && bytes.orElse(0) > readBytesMax) {
         break;

@@ -110,9 +110,15 @@ public final class Leaper {
     boolean isNear =
         progress.hasLeaptLately()
             && progress.networkHeight() - patient.executedHeight() < SNAPSHOT_GAP_HEIGHTS;
+    return (patient.mayLeap() && isNear) || mayYetGain();
+  }
+
+  /** Whether leaps have gained lately, or have yet to have their chance. */
+  public boolean mayYetGain() {
     long patienceMicros = isLongLeapUnderWay() ? 2 * GAIN_MICROS : GAIN_MICROS;
     return patient.mayLeap()
-        && (isNear || (!servers.haveFailed() && loop.nowMicros() - gainedMicros < patienceMicros));
+        && !servers.haveFailed()
+        && loop.nowMicros() - gainedMicros < patienceMicros;
   }
 
   /**

@@ -14,7 +14,8 @@
  *       run on, and the next certificate shows the drift or the fork.
  *   <li><b>It crosses no handover and no switch of rules.</b> Where it lands, the checkpoint names
  *       our rules, and its cut's plain hash, which an epoch's last does not, and a committee
- *       certifies nothing after its last.
+ *       certifies nothing after its last. One that trails at a handover lands just before that cut,
+ *       and runs it.
  *   <li><b>It signs nothing.</b> Checkpoints are signed only as cuts run. So the signers of the
  *       first certificate at or above any height had nowhere to leap past it, and have all run it.
  *   <li><b>It forgets no vote.</b> Consensus goes on as it was. Only where the leap passes the cuts

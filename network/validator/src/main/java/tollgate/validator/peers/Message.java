@@ -108,6 +108,14 @@ public sealed interface Message {
     };
   }
 
+  /** Whether it asks for history, a certificate or a leap, which a guest is served too. */
+  static boolean asksForPast(int kind) {
+    return switch (kind - FIRST_KIND) {
+      case 3, 5, 10, 12, 15 -> true;
+      default -> false;
+    };
+  }
+
   default byte[] toFrame() {
     Encoder out =
         switch (this) {

@@ -40,7 +40,6 @@ public final class Peers {
 
   private static final int GUESTS_UPLOADS_MAX = 256;
 
-  private final Host host;
   private final Committee committee;
   private final int self;
   private final Census census;
@@ -49,6 +48,7 @@ public final class Peers {
   private final Uploads past;
   private final Uploads merges;
   private final Uploads merged;
+  private Network network;
 
   public Peers(Host host, Committee committee, int self) {
     this(host, committee, self, true, nearestTo(self, committee, host));
@@ -59,7 +59,7 @@ public final class Peers {
     this.isMember = isMember;
     this.census = isMember ? Census.of(committee) : Census.ofSources(nearestFirst.size());
     this.nearestFirst = nearestFirst;
-    this.host = host;
+    this.network = host.network();
     this.committee = committee;
     this.self = self;
     int rate = (isMember ? 1 : FOLLOWERS_UPLOAD_FACTOR) * UPLOAD_BYTES_PER_SECOND;
@@ -84,6 +84,11 @@ public final class Peers {
     int near = Math.min(others.size(), Fetcher.SERVERS_IN_TURN);
     Collections.shuffle(others.subList(near, others.size()), host.random());
     return List.copyOf(others);
+  }
+
+  /** Reaches the same peers in another way from now on. */
+  public void reachBy(Network other) {
+    network = other;
   }
 
   public boolean isMember() {
@@ -119,7 +124,7 @@ public final class Peers {
 
   /** The peers whose links seem up, a few of our own region first. */
   public List<Integer> linked() {
-    return nearestFirst.stream().filter(host.network()::isLinked).toList();
+    return nearestFirst.stream().filter(network::isLinked).toList();
   }
 
   /** Whether a peer is in our own region. A follower takes all of its sources to be. */
@@ -131,24 +136,23 @@ public final class Peers {
   /** The others, and those who have gone silent, rising. */
   public List<Integer> unlinked() {
     return nearestFirst.stream()
-        .filter(peer -> !host.network().isLinked(peer) || host.network().isSilent(peer))
+        .filter(peer -> !network.isLinked(peer) || network.isSilent(peer))
         .sorted()
         .toList();
   }
 
   /** Whether a peer is likely to answer a frame of a kind. */
   public boolean answers(int peer, int kind) {
-    Network network = host.network();
     return network.isLinked(peer) && network.understands(peer, kind) && !network.isSilent(peer);
   }
 
   public void send(int peer, Message message) {
-    host.network().send(peer, message.toFrame());
+    network.send(peer, message.toFrame());
   }
 
   /** See {@link tollgate.host.Network#disowns}. */
   public boolean disowns(int peer, byte[] content) {
-    return host.network().disowns(peer, content);
+    return network.disowns(peer, content);
   }
 
   /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
@@ -157,7 +161,7 @@ public final class Peers {
   }
 
   private void serve(Uploads line, int peer, int queuedMax, Supplier<Optional<Message>> reply) {
-    Consumer<byte[]> send = frame -> host.network().send(peer, frame);
+    Consumer<byte[]> send = frame -> network.send(peer, frame);
     line.add(peer, queuedMax, framed(reply, frame -> frame.ifPresent(send)));
   }
 

@@ -309,7 +309,7 @@ public final class Recovery {
    * Whether the open ledger may skip cuts. Whoever prefers a replay runs every one that it gets.
    */
   public boolean mayLeap() {
-    return state == State.RUNNING && !prefersReplay && !hasEpochEnded;
+    return state == State.RUNNING && !prefersReplay;
   }
 
   /** The snapshot that is being opened, if its ledger will then {@link #mayLeap}. */

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -57,6 +58,7 @@ import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 import tollgate.validator.epoch.Challenge;
+import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.Following;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Guest;
@@ -275,6 +277,10 @@ final class EpochRig {
 
   final class Machine {
     UnaryOperator<byte[]> feedLie = UnaryOperator.identity();
+
+    /** What its peers get for each of its frames. */
+    Function<byte[], List<byte[]>> mouth = List::of;
+
     boolean reachesApis = true;
     final int key;
 
@@ -477,7 +483,9 @@ final class EpochRig {
             List<byte[]> heard = new ArrayList<>();
             Machine asked = at(keyOf(ours, seat));
             if (reachesApis && !cutOff.get(key) && !cutOff.get(asked.key)) {
-              asked.serve(frame, reply -> heard.add(asked.feedLie.apply(reply)));
+              asked.serve(
+                  frame,
+                  reply -> heard.add(FeedPage.isFrame(reply) ? asked.feedLie.apply(reply) : reply));
             }
             own.after(100_000, () -> answer.accept(heard.stream().findFirst()));
           };
@@ -601,7 +609,7 @@ final class EpochRig {
                         () -> world.nowMicros() / 1000),
                     lie);
           }
-          (liar == null ? List.of(frame) : liar.say(peer, frame))
+          (liar == null ? mouth.apply(frame) : liar.say(peer, frame))
               .forEach(said -> carry(peer, said));
         }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.consensus.WholeCut;
+import tollgate.host.Loop;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.metrics.Count;
 
@@ -29,6 +30,40 @@ final class LeftBehindTest {
         "the others move on",
         () -> rig.members().stream().filter(it -> it.epoch() == 1).count() == 3);
     rig.world.runFor(SECOND);
+
+    rig.cutOff.clear(3);
+    rig.awaitEpoch(1);
+
+    assertThat(rig.at(3).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    rig.audit();
+  }
+
+  /** It would take it half a minute to run the cuts that it holds. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void oneThatKeepsUpOnlyByLeapsLeapsToTheHandover(long seed) {
+    EpochRig own = new EpochRig(seed, 4);
+    EpochRig.Machine slow = own.at(3);
+    slow.loop().setJobMicros(by -> by == Loop.Worker.EXECUTE ? 600_000 : 1_000);
+    own.world.runFor(4 * SECOND + seed * SECOND / 4);
+    own.propose(0, own.change(List.of(3, 2, 1, 0)));
+    own.await("the others move on", () -> own.at(0).epoch() == 1);
+    slow.tell();
+
+    assertThat(own.world.runUntil(() -> slow.epoch() == 1, 10 * SECOND)).isTrue();
+
+    slow.loop().setJobMicros(_ -> 1_000);
+    own.awaitEpoch(1);
+    assertThat(slow.validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    own.audit();
+  }
+
+  /** It owes the receipts of the cuts that it signed last, and can fetch too few pages of cuts. */
+  @Test
+  void soDoesOneThatWasLongCutOff() {
+    rig.cutOff.set(3);
+    rig.world.runFor(40 * SECOND);
+    handOverWithoutTheLast(1);
 
     rig.cutOff.clear(3);
     rig.awaitEpoch(1);
