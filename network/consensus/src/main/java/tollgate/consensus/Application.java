@@ -52,7 +52,11 @@ public interface Application {
    */
   void onHistoryGone();
 
-  /** The last height that has been run. Cuts are handed over only a little ahead of it. */
+  /**
+   * The last height that has been run. Cuts are handed over only a little ahead of it. Those after
+   * an epoch's last must count as run, or the {@link Brake} could stop the few who took that cut as
+   * final by a {@link Rider}, and have no certificate to show the rest.
+   */
   long executedHeight();
 
   /** Whether it keeps up only by skipping cuts, so that its core has no room for duties. */

@@ -100,7 +100,7 @@ final class Delivery {
     return archive.atHeight(height).isPresent();
   }
 
-  /** The view up to which history is durable here, with a finalization that vouches for it. */
+  /** The view up to which history is durable here. A {@link Rider} may have yet to vouch for it. */
   long syncedView() {
     return syncedView;
   }
@@ -132,7 +132,10 @@ final class Delivery {
     sync(done);
   }
 
-  /** Makes the delivered cuts durable, after the finalizations that vouch for them. */
+  /**
+   * Makes the delivered cuts durable, after the finalizations that we hold. The last may have none
+   * yet: see {@link Rider}.
+   */
   void sync(Runnable done) {
     voteLog.whenSynced(() -> context.loop().work(Worker.BULK, archive::sync, done));
   }
