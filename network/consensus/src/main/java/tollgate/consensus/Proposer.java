@@ -86,12 +86,12 @@ final class Proposer {
   }
 
   /**
-   * Sends a proposal through its relays. The first of an epoch, or after a skip, goes to everyone
-   * too, to be heard at once. It leaves its blocks to the relays, since many may have been waiting.
+   * Sends a proposal through its relays. The first of an epoch, or after a skip, goes to everyone,
+   * to be heard at once. It leaves any blocks to the relays, since many may have been waiting.
    */
   void send(Proposal proposal, Roster roster) {
     boolean isFirst = proposal.cut().height() == context.committee().start().height() + 1;
-    if (!context.usesRelays()) {
+    if (!context.usesRelays() || (isFirst && proposal.blocks().isEmpty())) {
       sendToAll(proposal);
       return;
     }
