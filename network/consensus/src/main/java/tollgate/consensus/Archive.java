@@ -92,9 +92,13 @@ final class Archive {
   }
 
   void append(FinalCut cut) {
-    long cutPosition = log.append(Encoder.bytesOf(out -> cut.cut().encode(out.u8(CUT))));
-    long blocksPosition = Block.appendTo(log, new byte[] {BLOCKS}, cut.blocks());
-    index(new Place(cut.cut().height(), cut.cut().link(), cutPosition, blocksPosition));
+    append(cut.cut(), cut.blocks());
+  }
+
+  void append(Cut cut, List<Block> blocks) {
+    long cutPosition = log.append(Encoder.bytesOf(out -> cut.encode(out.u8(CUT))));
+    long blocksPosition = Block.appendTo(log, new byte[] {BLOCKS}, blocks);
+    index(new Place(cut.height(), cut.link(), cutPosition, blocksPosition));
   }
 
   /** Stops serving heights below one, and returns the job that frees their space. */

@@ -180,6 +180,10 @@ final class BlockStore {
     promisedByView.put(cut.view(), cut);
   }
 
+  List<Cut> promised() {
+    return List.copyOf(promisedByView.values());
+  }
+
   /** Whether a cut that is not yet delivered was promised, so that we hold all its blocks. */
   boolean isPromised(Cut cut) {
     Cut promised = promisedByView.get(cut.view());

@@ -302,6 +302,16 @@ public final class Consensus implements Ordering {
   }
 
   @Override
+  public List<Cut> promisedCuts() {
+    return started().promisedCuts();
+  }
+
+  @Override
+  public void keep(Cut cut) {
+    started().keep(cut);
+  }
+
+  @Override
   public long heldHeight() {
     return started().heldHeight();
   }

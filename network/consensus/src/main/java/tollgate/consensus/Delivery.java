@@ -84,6 +84,13 @@ final class Delivery {
     }
   }
 
+  /** See {@link Ordering#keep}. */
+  void keep(Cut cut) {
+    if (!isArchived(cut.height())) {
+      blocks.getAll(cut.blocks()).ifPresent(held -> archive.append(cut, held));
+    }
+  }
+
   /** The bytes of the recently delivered cuts above a height. */
   long bytesAbove(long height) {
     long bytes = 0;

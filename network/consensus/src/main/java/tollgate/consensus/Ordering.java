@@ -70,6 +70,14 @@ public interface Ordering {
     return 0;
   }
 
+  /** Those that a voter has voted for, and a jump would drop. Not all of them need be final. */
+  default List<Cut> promisedCuts() {
+    return List.of();
+  }
+
+  /** Archives one of those, out of turn. The caller must have proof that it is final. */
+  default void keep(Cut cut) {}
+
   /** Says that {@link Application#nextPayload} may have something. */
   default void offer() {}
 

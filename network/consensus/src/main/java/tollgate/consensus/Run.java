@@ -261,6 +261,14 @@ final class Run implements Recovery.Progress {
     return archive.keptAbove(height);
   }
 
+  List<Cut> promisedCuts() {
+    return order.blocks().promised();
+  }
+
+  void keep(Cut cut) {
+    delivery.keep(cut);
+  }
+
   long heldHeight() {
     return chain.undelivered().stream()
         .mapToLong(Cut::height)

@@ -14,6 +14,7 @@ import tollgate.codec.MalformedException;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Consensus;
+import tollgate.consensus.Cut;
 import tollgate.consensus.EpochDisk;
 import tollgate.consensus.Ordering;
 import tollgate.consensus.PastCuts;
@@ -92,6 +93,7 @@ final class Epoch implements Feeder.Origin {
   final Leaper leaper;
   final Leaping leaping;
   final OwedReceipts owed;
+  final OwedCuts owedCuts;
   final Spares spares;
   final Stragglers stragglers;
   final ForkWatch forkWatch;
@@ -152,6 +154,7 @@ final class Epoch implements Feeder.Origin {
           case Post.Member member -> asVoter(member.signer());
           case Post.Follower follower -> asFollower(follower.following());
         };
+    owedCuts = new OwedCuts(orderingLoop, role.ordering(), this::isCertified);
   }
 
   static Peers peersOf(Host host, Post post) {
@@ -383,6 +386,12 @@ final class Epoch implements Feeder.Origin {
   void startOrdering(Anchor anchor) {
     ordering().start(anchor);
     owed.owe(ordering().heldHeight());
+    owedCuts.owe(ordering().heldHeight());
+  }
+
+  /** For the bulk worker. It misses an epoch's last cut, whose signers have synced it. */
+  private boolean isCertified(Cut cut) {
+    return lasting.keeper().history.cutHashAt(cut.height()).filter(cut.hash()::equals).isPresent();
   }
 
   void tick() {

@@ -132,6 +132,7 @@ final class Leaping implements Leaper.Patient {
           }
           if (outcome.result() == Leap.Result.LANDED) {
             epoch.owed.goOnFrom(leap.anchor().height());
+            epoch.owedCuts.onLeap(leap.way());
             lasting.onLeap().accept(landing);
           }
           outcome.pins().stream()

@@ -1031,7 +1031,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public boolean maySkipTo(long height) {
-      return epoch.owed.allowSkipTo(height);
+      return epoch.owed.allowSkipTo(height) && epoch.owedCuts.allowSkipTo(height);
     }
   }
 

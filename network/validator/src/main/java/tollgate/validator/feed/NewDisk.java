@@ -8,7 +8,7 @@ import tollgate.validator.history.Notes;
 /**
  * Remembers, through restarts, that a disk began empty. Operators replace the next disk once this
  * one is ready, so it must first have the cuts that it took the place of. Cuts that an older disk
- * skips make it wait for nothing: a quorum has those.
+ * skips make it wait for nothing: over a third have those.
  */
 public final class NewDisk {
   private final Notes mark;
@@ -44,7 +44,7 @@ public final class NewDisk {
         && promisedHeight.isEmpty()
         && runFromHeight <= executedHeight
         && executedHeight <= runToHeight) {
-      promisedHeight = OptionalLong.of(runFromHeight);
+      promisedHeight = OptionalLong.of(executedHeight);
     }
   }
 
@@ -52,7 +52,7 @@ public final class NewDisk {
     return isNew && runFromHeight != 1;
   }
 
-  /** The first cut that it ran on its last way to the present. The log must get all up to there. */
+  /** Where it first served, at a cut that it was given. The log must get all up to there. */
   OptionalLong promisedHeight() {
     return promisedHeight;
   }

@@ -26,7 +26,8 @@
  *
  * <ol>
  *   <li><b>No one skips the last copy.</b> Whoever may have signed a height has its receipts before
- *       it skips it: see {@link tollgate.validator.history.OwedReceipts}.
+ *       it skips it: see {@link tollgate.validator.history.OwedReceipts}. Whoever had a cut only in
+ *       its vote log has archived it.
  *   <li><b>A leap is saved before consensus jumps there.</b> So a validator's newest saved state is
  *       followed by an unbroken run of its cuts.
  *   <li><b>If the running validators' disks can reach the present, they do.</b> Each serves and

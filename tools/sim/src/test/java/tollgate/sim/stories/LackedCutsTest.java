@@ -60,6 +60,21 @@ final class LackedCutsTest {
     assertHasAll(wiped);
   }
 
+  /** Its receipts then begin above the first cut that it was given, and no cut has aged. */
+  @Test
+  void aNewDiskThatHasLeaptDoesNotWaitForItsCutsToAge() {
+    begin(60_000);
+    Machine wiped = rig.at(3);
+    wiped.wipe(0);
+    wiped.start();
+    wiped.loop().setJobMicros(by -> by == Loop.Worker.CHECK ? 3 * SECOND : 100);
+    rig.await("it leaps", wiped::hasLeapt);
+    wiped.loop().setJobMicros(_ -> 100);
+
+    assertThat(rig.world.runUntil(() -> told(wiped) == Phase.READY, 15 * SECOND)).isTrue();
+    assertHasAll(wiped);
+  }
+
   @Test
   void behindAFirewallItFetchesThemOverItsPeerLinks() {
     begin(4_000);
@@ -180,7 +195,7 @@ final class LackedCutsTest {
     assertThat(findingsAt(rig, machine, ids)).hasOnlyElementsOfType(IntentSearch.Found.class);
   }
 
-  private static Phase told(Machine machine) {
+  static Phase told(Machine machine) {
     return machine.validator().status().forOperators(machine.validator().phase());
   }
 

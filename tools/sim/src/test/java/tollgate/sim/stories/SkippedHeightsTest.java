@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.protocol.CommitteeChange;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.IntentSearch;
+import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.answer.Answer;
 
@@ -40,6 +42,30 @@ final class SkippedHeightsTest {
 
     rig.at(0).start();
     rig.audit();
+  }
+
+  /**
+   * The last second's cuts were only in the vote logs of the three, far above what they had run.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void andNoCutGoesWithThatDisk(long seed) {
+    EpochRig rig = new EpochRig(seed, 4, 4, Settings.STANDARD.withSnapshotIntervalMs(3_600_000));
+    leapOver(rig, rig.at(0), 2);
+    rig.machines.subList(1, 4).forEach(it -> leapOver(rig, it, 2));
+    rig.world.runFor(6 * SECOND);
+    List<Hash> ids = List.copyOf(rig.saved.keySet()).reversed().subList(0, 40);
+    List<Machine> three = rig.machines.subList(1, 4);
+    three.forEach(Machine::losePower);
+    three.forEach(Machine::startCold);
+    rig.await("they leap", () -> three.stream().allMatch(Machine::hasLeapt));
+    rig.awaitEpoch(0);
+
+    rig.at(0).wipe(0);
+    rig.at(0).start();
+    rig.await("it is ready", () -> LackedCutsTest.told(rig.at(0)) == Phase.READY);
+    assertThat(LackedCutsTest.findingsAt(rig, rig.at(0), ids))
+        .hasOnlyElementsOfType(IntentSearch.Found.class);
   }
 
   private static EpochRig afterThreeHaveLostPowerAndLeapt(long seed) {
