@@ -33,6 +33,9 @@ final class Gaps {
 
   private static final int RECENT_VIEWS = 16;
 
+  /** With a third silent, all three are so once in 27 times. */
+  private static final int SERVERS_IN_A_STALL = 3;
+
   /** A cut that we lack, or whose blocks we lack. */
   private record Gap(Cut.Link link, boolean isOfBlocks) {}
 
@@ -42,6 +45,7 @@ final class Gaps {
   private final Delivery delivery;
   private final Bypass bypass;
   private final BitSet sayHistoryIsGone = new BitSet();
+  private final Requests requests = new Requests();
   private final Fetcher<Gap> fetcher;
   private final Map<Gap, Wanted> missingBlocks = new HashMap<>();
   private Map<Gap, Long> dueMicros = new LinkedHashMap<>();
@@ -49,6 +53,10 @@ final class Gaps {
   private long deliveredHeight;
   private long stuckTicks;
   private long currentView;
+  private long finalView;
+  private long finalMicros;
+  private long askedSeveralMicros = Peers.LONG_AGO;
+  private int groupTurn;
   private @Nullable Roster roster;
 
   /** Drawn once a tick, so that its requests for blocks share frames. Cuts spread their luck. */
@@ -62,7 +70,7 @@ final class Gaps {
     this.chain = chain;
     this.blocks = blocks;
     this.delivery = delivery;
-    this.fetcher = new Fetcher<>(context.loop(), context.committee().size(), new Requests());
+    this.fetcher = new Fetcher<>(context.loop(), context.committee().size(), requests);
   }
 
   boolean wants(Block.Id block) {
@@ -89,6 +97,9 @@ final class Gaps {
         break;
       }
       chain.add(cut);
+      // Its blocks have had their time to come, and in a stall need wait for no other turn.
+      dueMicros.putIfAbsent(new Gap(cut.link(), true), context.nowMicros());
+      askedSeveralMicros = Peers.LONG_AGO;
       expected = cut.parent();
     }
   }
@@ -101,6 +112,8 @@ final class Gaps {
     boolean lacksFinalCut = !chain.isLinkedUp() || chain.backlogCuts() > 0;
     stuckTicks = lacksFinalCut && !sayHistoryIsGone.isEmpty() ? stuckTicks + 1 : 0;
     currentView = view;
+    finalMicros = finalView == chain.finalizedView() ? finalMicros : context.nowMicros();
+    finalView = chain.finalizedView();
     this.roster = roster;
     nearby = pickIn(context.ownGroup());
     any = pickIn(context.groups().of(context.peers().pickAny()));
@@ -122,6 +135,36 @@ final class Gaps {
     }
     fetcher.wantOnly(due);
     fetcher.advance(Integer.MAX_VALUE, Integer.MAX_VALUE);
+    long quietMicros = context.microsSince(Math.max(finalMicros, askedSeveralMicros));
+    if (quietMicros >= context.pace().stretch(NEARBY_RETRY_MICROS)) {
+      askSeveral(due.stream().filter(this::isWorthCopies).toList());
+    }
+  }
+
+  /**
+   * In a stall a third may just have gone silent, and then all wait for our vote. Our own group may
+   * have missed the cut altogether.
+   */
+  private void askSeveral(List<Gap> gaps) {
+    int groups = context.groups().count();
+    for (int i = 0; i < SERVERS_IN_A_STALL && !gaps.isEmpty(); i++) {
+      askedSeveralMicros = context.nowMicros();
+      groupTurn = (groupTurn + 1) % Math.max(1, groups - 1);
+      requests.ask(pickIn((context.ownGroup() + 1 + groupTurn) % groups), gaps);
+    }
+  }
+
+  /** Whether a quorum has voted past it, and it is small and next in line. */
+  private boolean isWorthCopies(Gap gap) {
+    long view = gap.link().view();
+    return view < currentView
+        && Math.abs(view - chain.tip().cut().view()) <= RECENT_VIEWS
+        && bytesOf(gap) < Peers.BULKY_BYTES;
+  }
+
+  private long bytesOf(Gap gap) {
+    Wanted wanted = missingBlocks.get(gap);
+    return wanted == null ? 0 : wanted.blocks().stream().mapToLong(Block.Id::payloadBytes).sum();
   }
 
   private List<Gap> find() {
@@ -207,9 +250,7 @@ final class Gaps {
 
     /** The blocks of a cut that is not final are likely on their way already, over a thin link. */
     private long openBytes(Gap gap) {
-      Wanted wanted = missingBlocks.get(gap);
-      long bytes =
-          wanted == null ? 0 : wanted.blocks().stream().mapToLong(Block.Id::payloadBytes).sum();
+      long bytes = bytesOf(gap);
       return bytes >= Peers.BULKY_BYTES && gap.link().view() > chain.tip().cut().view() ? bytes : 0;
     }
 

@@ -54,6 +54,10 @@ final class Picker {
   private final long[] servedUntilBytes;
   private long orderedBytes;
   private int fullCutBits;
+
+  /** Whether we have yet to order any block since a skip. */
+  private boolean isAfterSkip;
+
   private long askersSinceMicros = Peers.LONG_AGO;
 
   Picker(Context context, Application application, Order order, Delivery delivery, Unrun unrun) {
@@ -166,11 +170,15 @@ final class Picker {
 
   /**
    * The blocks of a cut that were published, but by a lane whose blocks have lately missed voters.
-   * Those would add a fetch to every view.
+   * Those would add a fetch to every view. After a skip that is any lane, since its crews were
+   * drawn before anyone knew who had failed.
    */
   List<Block> toPublishAgain(Cut cut) {
+    isAfterSkip |= context.usesRelays() && cut.parent().view() + 1 < cut.view();
+    boolean doubtsAll = isAfterSkip;
+    isAfterSkip &= cut.blocks().isEmpty();
     return cut.blocks().stream()
-        .filter(id -> context.microsSince(fetchedMicros[id.lane()]) < DOUBT_MICROS)
+        .filter(id -> doubtsAll || context.microsSince(fetchedMicros[id.lane()]) < DOUBT_MICROS)
         .map(order.blocks()::get)
         .filter(block -> block != null && !order.blocks().isUnshared(block))
         .toList();
