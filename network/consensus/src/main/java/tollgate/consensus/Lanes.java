@@ -123,9 +123,15 @@ final class Lanes {
     if (isHeldBack()) {
       return 0;
     }
-    // Votes to skip are not rationed, and in a true overload a lost term costs most.
-    return unexcused(
-        picker.mayLackRoom() ? ownLane.payloadOverdueMicros() / 2 : ownLane.waitedMicros());
+    return unexcused(picker.mayLackRoom() ? ownLane.payloadWaitedMicros() : ownLane.waitedMicros());
+  }
+
+  /**
+   * While cuts lack room, a wait counts only up to those that had our lane's share to give, and
+   * left it out.
+   */
+  long pastShareMicros(LeadersTime time) {
+    return picker.mayLackRoom() ? ownLane.waitedForShareMicros(time) : Long.MAX_VALUE;
   }
 
   /**

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -18,9 +19,9 @@ import java.util.TreeMap;
  *
  * <p>A cut counts as made when it has both come and is within reach of our votes. An honest leader
  * makes none sooner, but for the journey of a certificate, and a liar gains nothing by sending cuts
- * ahead. So a censor is found out by the first final cut that was made after the usual wait.
- * However dear they are, the cuts under way add at most k + 1 before that wait, and as many after
- * it.
+ * ahead. Its blocks are judged then, and need not be final. So however dear the cuts under way are,
+ * a censor is found out by the first that it makes after the usual wait. Its time is judged by
+ * final cuts, which can take k + 1 more.
  *
  * <p>This decides only when we vote to skip or withhold a vote. The voting rules are safe whenever
  * those happen.
@@ -30,13 +31,16 @@ final class LeadersTime {
 
   private final Context context;
 
-  /** All pauses together, as they stood when each open view's cut was made. */
-  private final NavigableMap<Long, Long> pausedMicrosByView = new TreeMap<>();
+  /** When a cut was made, all pauses together as they stood then, and its size. */
+  private record Made(long atMicros, long pausedMicros, long bytes) {}
+
+  private final NavigableMap<Long, Made> madeByView = new TreeMap<>();
 
   private long endedPausesMicros;
   private long pausedAtFinalCutMicros;
   private long pauseStartMicros;
   private long reachedView;
+  private long firstView;
   private boolean isPaused;
 
   LeadersTime(Context context) {
@@ -62,30 +66,55 @@ final class LeadersTime {
     return nowMicros() - momentMicros;
   }
 
-  void onProposal(long view) {
-    pausedMicrosByView.put(view, pausedMicros());
-    if (pausedMicrosByView.size() > KEPT_VIEWS) {
-      pausedMicrosByView.pollFirstEntry();
+  void onProposal(Cut cut) {
+    madeByView.put(cut.view(), new Made(context.nowMicros(), pausedMicros(), cut.sizeBytes()));
+    if (madeByView.size() > KEPT_VIEWS) {
+      madeByView.pollFirstEntry();
     }
   }
 
   void onView(long currentView) {
     long reach = context.terms().reachOf(currentView);
-    for (long view = Math.max(currentView, reachedView + 1); view <= reach; view++) {
-      onProposal(view);
+    if (reach > reachedView) {
+      madeByView
+          .subMap(reachedView, false, reach, true)
+          .replaceAll((_, early) -> new Made(context.nowMicros(), pausedMicros(), early.bytes));
     }
     reachedView = reach;
+    firstView = context.terms().firstViewOf(context.terms().termOf(currentView));
   }
 
   void onFinalization(long view) {
-    Map.Entry<Long, Long> made = pausedMicrosByView.floorEntry(view);
-    pausedAtFinalCutMicros = made == null ? pausedAtFinalCutMicros : made.getValue();
-    pausedMicrosByView.headMap(view, true).clear();
+    Map.Entry<Long, Made> made = madeByView.floorEntry(view);
+    pausedAtFinalCutMicros = made == null ? pausedAtFinalCutMicros : made.getValue().pausedMicros;
+  }
+
+  /**
+   * How long ago this term's leader began on the newest cuts that hold so many bytes, if it has.
+   */
+  OptionalLong microsSinceItOrdered(long bytes) {
+    long leftBytes = bytes;
+    for (Made made :
+        madeByView.subMap(firstView, true, reachedView, true).descendingMap().values()) {
+      leftBytes -= made.bytes;
+      if (leftBytes <= 0) {
+        return OptionalLong.of(context.microsSince(made.atMicros));
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** How long the brake has been on since the newest final cut was made. */
   long excusedMicros() {
     return pausedMicros() - pausedAtFinalCutMicros;
+  }
+
+  /** The same since the newest cut was made, final or not. */
+  long excusedSinceNewestMicros() {
+    Map.Entry<Long, Made> newest = madeByView.floorEntry(reachedView);
+    return newest == null
+        ? excusedMicros()
+        : Math.min(excusedMicros(), pausedMicros() - newest.getValue().pausedMicros);
   }
 
   private long pausedMicros() {

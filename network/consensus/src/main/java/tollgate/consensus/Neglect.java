@@ -54,7 +54,7 @@ final class Neglect {
 
   /** Returns for how long finalizations have been coming with no stall. */
   long onFinalization(boolean isOfThisTerm) {
-    judgedMicros = Math.max(judgedMicros, context.nowMicros() - time.excusedMicros());
+    judgeNewestCut();
     if (time.microsSince(finalizedMicros) > STEADY_MICROS) {
       steadyMicros = judgedMicros;
     }
@@ -66,19 +66,35 @@ final class Neglect {
     return judgedMicros - steadyMicros;
   }
 
-  /** For how much of its term the leader answers by its final cuts. */
+  /** Nothing is finalized under the brake, but a leader that makes a cut then answers for it. */
+  void onProposal() {
+    if (time.isPaused() && time.microsSince(finalizedMicros) <= STEADY_MICROS) {
+      judgeNewestCut();
+    }
+  }
+
+  private void judgeNewestCut() {
+    judgedMicros = Math.max(judgedMicros, context.nowMicros() - time.excusedSinceNewestMicros());
+  }
+
+  /** For how much of its term the leader answers by its cuts. */
   long servedMicros() {
     return judgedMicros - termStartMicros;
   }
 
-  /** Takes how long our oldest block has waited. */
-  boolean leavesOut(long waitedMicros) {
-    long heldMicros = untilLastFinalization(waitedMicros);
+  /**
+   * Takes how long our oldest block has waited for a cut.
+   *
+   * @param pastShareMicros see {@link Lanes#pastShareMicros}
+   */
+  boolean leavesOut(long waitedMicros, long pastShareMicros) {
+    long heldMicros = Math.min(untilLastFinalization(waitedMicros), pastShareMicros);
     wasNeglected &= heldMicros > Patience.usualMicros(NEGLECT);
     // Skips can be so quick that no one leader has had long.
-    wasNeglected |= Math.min(heldMicros, judgedMicros - unbrokenMicros) > patience.micros(NEGLECT);
+    wasNeglected |=
+        Math.min(heldMicros, judgedMicros - unbrokenMicros) > patience.blockMicros(NEGLECT);
     boolean isNeglected =
-        Math.min(heldMicros, steadySince(termStartMicros)) > patience.micros(NEGLECT)
+        Math.min(heldMicros, steadySince(termStartMicros)) > patience.blockMicros(NEGLECT)
             || (wasNeglected
                 && context.pace().isLight()
                 && steadySince(firstFinalMicros) > patience.micros(AGAIN));
@@ -90,7 +106,7 @@ final class Neglect {
   boolean deservesObjection(long waitedMicros) {
     long unbrokenForMicros = judgedMicros - Math.max(unbrokenMicros, termStartMicros);
     return Math.min(untilLastFinalization(waitedMicros), unbrokenForMicros)
-        > patience.micros(OBJECTION);
+        > patience.blockMicros(OBJECTION);
   }
 
   /** What has been waited since may be a stall's doing, or that of our own links. */

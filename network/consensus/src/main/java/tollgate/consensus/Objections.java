@@ -13,6 +13,9 @@ import tollgate.crypto.Domain;
  *
  * <p>Whoever acts on an objection passes it to everyone. Or a liar could spend its one objection on
  * each validator in turn.
+ *
+ * <p>One whose own links lose its blocks cannot tell that from a censor. So its word counts only
+ * with a peer that holds a block of its lane which is not final. The rest take that peer's word.
  */
 final class Objections {
   private static final System.Logger LOG = System.getLogger(Objections.class.getName());
@@ -29,6 +32,7 @@ final class Objections {
   private static final long SHARED_MICROS = 1_000_000;
 
   private final Context context;
+  private final Order order;
   private final long[] spentTerms;
   private long term = -1;
   private long termStartMicros;
@@ -37,8 +41,9 @@ final class Objections {
   private @Nullable Objection standing;
   private boolean isUpheld;
 
-  Objections(Context context) {
+  Objections(Context context, Order order) {
     this.context = context;
+    this.order = order;
     spentTerms = new long[context.committee().size()];
     Arrays.fill(spentTerms, Peers.LONG_AGO);
   }
@@ -81,7 +86,9 @@ final class Objections {
   }
 
   void onObjection(int sender, Objection objection) {
-    if (objection.term() != term || !isOpenTo(objection.member())) {
+    if (objection.term() != term
+        || !isOpenTo(objection.member())
+        || (sender == objection.member() && !holdsWaitingBlockOf(sender))) {
       return;
     }
     var statement = Objection.statement(term, domain());
@@ -114,6 +121,10 @@ final class Objections {
 
   boolean isUpheld() {
     return isUpheld;
+  }
+
+  private boolean holdsWaitingBlockOf(int lane) {
+    return !order.blocks().after(lane, order.chain().tip().sequences().of(lane)).isEmpty();
   }
 
   private boolean isOpenTo(int member) {

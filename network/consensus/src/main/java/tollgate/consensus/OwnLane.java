@@ -58,6 +58,9 @@ final class OwnLane {
   private static final class Wait {
     final long startMicros;
 
+    /** So much of the cuts holds our lane's share for it. */
+    final long shareBytes;
+
     /** How much will be final when our lane's share has covered it. */
     final long dueBytes;
 
@@ -66,9 +69,10 @@ final class OwnLane {
     /** Who has passed it over in a block that went straight to it, ahead of all later ones. */
     int spurningLeader = NO_ONE;
 
-    Wait(long startMicros, long dueBytes) {
+    Wait(long startMicros, long shareBytes, long finalBytes) {
       this.startMicros = startMicros;
-      this.dueBytes = dueBytes;
+      this.shareBytes = shareBytes;
+      this.dueBytes = finalBytes + shareBytes;
     }
   }
 
@@ -83,6 +87,9 @@ final class OwnLane {
     int pressedLeader = NO_ONE;
 
     long pressedMicros;
+
+    /** The first view of the newest term in which a cut has named it, or 0. */
+    long takenView;
 
     Pending(Block block, long madeMicros, Wait wait) {
       this.wait = wait;
@@ -100,6 +107,7 @@ final class OwnLane {
   private final Context context;
   private final Application application;
   private final Chain chain;
+  private final Certificates certificates;
   private final BlockStore blocks;
   private final Routes routes;
   private final Beat beat;
@@ -125,6 +133,7 @@ final class OwnLane {
     this.context = context;
     this.application = application;
     this.chain = order.chain();
+    this.certificates = order.certificates();
     this.blocks = order.blocks();
     this.beat = beat;
     this.routes = routes;
@@ -192,10 +201,20 @@ final class OwnLane {
         : Math.min(paceMicros, bundleMicros);
   }
 
-  /** How long our oldest block has waited to be final. */
+  /** How long our oldest block has waited for a cut. */
   long waitedMicros() {
-    int first = decidedCount();
-    return first == pending.size() ? 0 : context.microsSince(pending.get(first).madeMicros);
+    for (Pending ours : undecided()) {
+      if (!isUnderWay(ours)) {
+        return context.microsSince(ours.madeMicros);
+      }
+    }
+    return 0;
+  }
+
+  /** A leader's word is taken once, and only for a cut that our votes can reach. */
+  private boolean isUnderWay(Pending ours) {
+    return ours.takenView > chain.tip().cut().view()
+        && ours.takenView <= context.terms().reachOf(certificates.currentView());
   }
 
   /** If we run cuts late, the others are settled by cuts that have yet to be delivered. */
@@ -255,11 +274,19 @@ final class OwnLane {
     return microsSinceOldest(wait -> wait.dueMicros);
   }
 
+  /** How long a payload had waited before the newest cuts whose share would have covered it. */
+  long waitedForShareMicros(LeadersTime time) {
+    return microsSinceOldest(
+        wait -> wait.startMicros + time.microsSinceItOrdered(wait.shareBytes).orElse(NEVER / 2));
+  }
+
   private long microsSinceOldest(ToLongFunction<Wait> moment) {
     long now = context.nowMicros();
     long oldestMicros = now;
     for (int i = decidedCount(); i < pending.size(); i++) {
-      oldestMicros = Math.min(oldestMicros, moment.applyAsLong(pending.get(i).wait));
+      if (!isUnderWay(pending.get(i))) {
+        oldestMicros = Math.min(oldestMicros, moment.applyAsLong(pending.get(i).wait));
+      }
     }
     for (Pending ours : passedOver) {
       oldestMicros = Math.min(oldestMicros, moment.applyAsLong(ours.wait));
@@ -301,6 +328,10 @@ final class OwnLane {
         Pending ours = pending.get(count - 1);
         context.counters().time("block_to_cut", context.microsSince(ours.madeMicros));
         ours.sentMicros = context.nowMicros() + RESEND_MICROS;
+        if (ours.takenView == 0
+            || context.terms().termOf(ours.takenView) < context.terms().termOf(cut.view())) {
+          ours.takenView = cut.view();
+        }
       }
     }
   }
@@ -429,9 +460,12 @@ final class OwnLane {
     madeMicros = context.nowMicros();
     madeBytes = payload.length;
     pendingBytes += block.sizeBytes();
-    long dueBytes = finalBytes + pendingBytes * context.committee().size() * SHARE_PART;
+    long shareBytes = pendingBytes * context.committee().size() * SHARE_PART;
     Pending ours =
-        new Pending(block, madeMicros, earlier == null ? new Wait(madeMicros, dueBytes) : earlier);
+        new Pending(
+            block,
+            madeMicros,
+            earlier == null ? new Wait(madeMicros, shareBytes, finalBytes) : earlier);
     pending.add(ours);
     blocks.add(block);
     if (mayGoWithCut(block)) {

@@ -97,7 +97,7 @@ final class Pacemaker {
     election = new Election(context, patience, rollCall, this::onElected);
     time = new LeadersTime(context);
     neglect = new Neglect(context, patience, time);
-    objections = new Objections(context);
+    objections = new Objections(context, order);
     busyCut = context.tuning().cutMicros() * Pace.SLOWDOWN_MAX / RoundTrips.USUAL_MICROS;
   }
 
@@ -167,7 +167,8 @@ final class Pacemaker {
 
   void onProposal(Cut cut) {
     if (context.terms().termOf(cut.view()) <= term + 1) {
-      time.onProposal(cut.view());
+      time.onProposal(cut);
+      neglect.onProposal();
       onCut(cut.view(), cut.blocks().isEmpty() ? IDLE_CUT : busyCut);
     }
   }
@@ -307,7 +308,7 @@ final class Pacemaker {
    * finalized nothing is left to the timeouts, which stretch if the network is merely slow.
    */
   boolean isNeglected(Lanes lanes) {
-    isLeftOut = neglect.leavesOut(lanes.neglectedMicros());
+    isLeftOut = neglect.leavesOut(lanes.neglectedMicros(), lanes.pastShareMicros(time));
     long ownPayloadWaitedMicros = lanes.objectionableMicros();
     objections.onWaited(ownPayloadWaitedMicros);
     if (neglect.deservesObjection(ownPayloadWaitedMicros) && lanes.isLeadersFault()) {

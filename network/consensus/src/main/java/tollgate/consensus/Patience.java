@@ -29,9 +29,22 @@ final class Patience {
    * a slow leader from its own slowness.
    */
   long micros(double delays) {
+    return micros(delays, Math.max(backoff, context.pace().slowdown()));
+  }
+
+  /**
+   * The same for a block's wait for a cut. A leader can make our core short, so a slower pace
+   * counts only for what it adds: in the lane, in a bundle and at the leader, about one delay for
+   * each step.
+   */
+  long blockMicros(double delays) {
+    return micros(delays - 1, backoff) + micros(1);
+  }
+
+  private long micros(double delays, double times) {
     long usualMicros = usualMicros(delays);
     return Math.max(
-        context.forCommittee((long) (usualMicros * Math.max(backoff, context.pace().slowdown()))),
+        context.forCommittee((long) (usualMicros * times)),
         (long) (usualMicros * (2 * context.pace().linkSlowdown() - 1)));
   }
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader keeps its voters' brakes on with blocks of its own. Times here are simulated. */
@@ -39,12 +40,23 @@ final class BrakeTest {
     assertThat(term.lastsMs(20)).isLessThan(3_500 + CUTS_UNDER_WAY * cutMs);
   }
 
+  /** Each begins at another moment of the brake's cycle. */
+  @ParameterizedTest
+  @MethodSource(Seeds.TWELVE)
+  void andWithinFiveSeconds(long seed) {
+    Term term = new Term(seed, 4, 400).onceBraked();
+    term.cluster.load(10, seed / 4.0);
+    term.leader.takesOthers = false;
+
+    assertThat(term.lastsMs(5)).isLessThan(5_000);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/slow-cuts-put-off-a-skip.md",
       withExceptions = AssertionError.class)
-  void andWithinFiveSeconds() {
-    Term term = new Term(1, 4, 400).onceBraked();
+  void evenIfEachCutTakesNearlyASecond() {
+    Term term = new Term(3, 7, 900).onceBraked();
     term.leader.takesOthers = false;
 
     assertThat(term.lastsMs(5)).isLessThan(5_000);

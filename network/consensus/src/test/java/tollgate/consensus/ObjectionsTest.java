@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -38,7 +37,7 @@ final class ObjectionsTest {
 
   /** No leader can help them, so they must not end one term after another. */
   @Test
-  void thoseWhoseOwnLinksAreAtFaultEndOneTermBetweenThem() {
+  void thoseWhoseOwnLinksAreAtFaultEndNoTerm() {
     Cluster large = new Cluster(1, 16, Tuning.STANDARD);
     large.awaitReady();
     large.load(100, 2);
@@ -46,13 +45,10 @@ final class ObjectionsTest {
     large.isDropped = (from, message) -> from >= 12 && message instanceof Message.Blocks;
     large.load(100, 12);
 
-    assertThat(large.terms().termOf(large.get(0).consensus.status().view())).isEqualTo(first + 1);
+    assertThat(large.terms().termOf(large.get(0).consensus.status().view())).isEqualTo(first);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-word-ends-a-sound-term.md",
-      withExceptions = AssertionError.class)
   void oneWhoseLinksLoseItsBlocksEndsNoTerm() {
     cluster.awaitReady();
     cluster.load(50, 2);
@@ -284,6 +280,13 @@ final class ObjectionsTest {
   }
 
   private void tell(int member, Message message) {
-    cluster.get(member).consensus.onFrame(LIAR, message.toFrame());
+    Block shown =
+        Block.sign(
+            LIAR, 1L << 40, new byte[1], cluster.committee.domain(), FakeSignatures.signer(LIAR));
+    Cluster.Member told = cluster.get(member);
+    if (told != cluster.leader()) {
+      told.consensus.onFrame(LIAR, new Message.Blocks(Message.Hop.LAST, List.of(shown)).toFrame());
+    }
+    told.consensus.onFrame(LIAR, message.toFrame());
   }
 }
