@@ -167,6 +167,11 @@ final class BlockStore {
     return marked;
   }
 
+  boolean cameBy(Block.Id id, long momentMicros) {
+    Held held = find(id);
+    return held != null && held.arrivedMicros <= momentMicros;
+  }
+
   boolean isUnshared(Block block) {
     Held held = find(block.id());
     return held != null && held.isUnshared;

@@ -55,8 +55,8 @@ final class Picker {
   private long orderedBytes;
   private int fullCutBits;
 
-  /** Whether we have yet to order any block since a skip. */
-  private boolean isAfterSkip;
+  /** When we made the first cut after a skip, until we have ordered a block. */
+  private long skipMicros = Peers.LONG_AGO;
 
   private long askersSinceMicros = Peers.LONG_AGO;
 
@@ -170,15 +170,20 @@ final class Picker {
 
   /**
    * The blocks of a cut that were published, but by a lane whose blocks have lately missed voters.
-   * Those would add a fetch to every view. After a skip that is any lane, since its crews were
-   * drawn before anyone knew who had failed.
+   * Those would add a fetch to every view. So would those that waited through a skip, whose crews
+   * were drawn before anyone knew who had failed.
    */
   List<Block> toPublishAgain(Cut cut) {
-    isAfterSkip |= context.usesRelays() && cut.parent().view() + 1 < cut.view();
-    boolean doubtsAll = isAfterSkip;
-    isAfterSkip &= cut.blocks().isEmpty();
+    if (context.usesRelays() && cut.parent().view() + 1 < cut.view()) {
+      skipMicros = context.nowMicros();
+    }
+    long doubtedUntilMicros = skipMicros;
+    skipMicros = cut.blocks().isEmpty() ? skipMicros : Peers.LONG_AGO;
     return cut.blocks().stream()
-        .filter(id -> doubtsAll || context.microsSince(fetchedMicros[id.lane()]) < DOUBT_MICROS)
+        .filter(
+            id ->
+                order.blocks().cameBy(id, doubtedUntilMicros)
+                    || context.microsSince(fetchedMicros[id.lane()]) < DOUBT_MICROS)
         .map(order.blocks()::get)
         .filter(block -> block != null && !order.blocks().isUnshared(block))
         .toList();
