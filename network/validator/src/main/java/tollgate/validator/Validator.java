@@ -727,7 +727,10 @@ public final class Validator implements Network.Receiver {
   /** An epoch's last result speaks for those before it, and nothing is admitted after it. */
   private void signWhenDue(Executed cut) {
     Epoch its = epoch;
-    long waitMicros = restraint.waitMicros(cut.times().begunMicros(), host.loop().nowMicros());
+    long now = host.loop().nowMicros();
+    List<Executed> oldest = certifier.oldestUncertified(1);
+    long aheadMicros = oldest.isEmpty() ? 0 : now - oldest.getFirst().times().doneMicros();
+    long waitMicros = restraint.waitMicros(cut.times().begunMicros(), now, aheadMicros);
     if (waitMicros == 0 || cut.ending() != null || cut.height() <= certifier.highestKnown()) {
       its.succession.onExecuted(cut);
       return;

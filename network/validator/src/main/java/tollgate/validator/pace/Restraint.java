@@ -27,6 +27,9 @@ public final class Restraint {
   /** Longer than any queue that the doors allow. */
   static final long WAIT_MICROS_MAX = 2_000_000;
 
+  /** How much longer than the last a wait may be, so that it can grow. */
+  static final long LEAD_MICROS = 400_000;
+
   private double added;
   private long ranMicros = Long.MIN_VALUE;
   private long dueMicros = Long.MIN_VALUE;
@@ -39,13 +42,20 @@ public final class Restraint {
     added = excess * Math.min(ADDED_MAX, ADDED_PER_SHED * shedShare);
   }
 
-  /** How long after a cut has run to sign its result. Results keep their order. */
-  public long waitMicros(long begunMicros, long doneMicros) {
+  /**
+   * How long after a cut has run to sign its result.
+   *
+   * @param aheadMicros how long our oldest result has waited for its certificate. One that the
+   *     others outpace runs up little debt, so it signs soon if it comes to be needed
+   */
+  public long waitMicros(long begunMicros, long doneMicros, long aheadMicros) {
     long sinceMicros = Math.max(begunMicros, ranMicros);
     ranMicros = doneMicros;
-    long slowerMicros = (long) ((1 + added) * (doneMicros - sinceMicros));
-    dueMicros =
-        Math.min(Math.max(dueMicros, sinceMicros) + slowerMicros, doneMicros + WAIT_MICROS_MAX);
-    return dueMicros - doneMicros;
+    long addedMicros = (long) (added * (doneMicros - sinceMicros));
+    long carriedMicros = dueMicros > sinceMicros ? dueMicros - sinceMicros : 0;
+    long mostMicros = Math.min(aheadMicros + LEAD_MICROS, WAIT_MICROS_MAX);
+    long waitMicros = Math.min(carriedMicros + addedMicros, mostMicros);
+    dueMicros = doneMicros + waitMicros;
+    return waitMicros;
   }
 }
