@@ -25,6 +25,7 @@ final class Escrow {
   private final Contracts contracts;
   private final Hash opening;
   private final Optional<Hash> opener;
+  private final long openedMs;
   private final long dueMs;
   private final int labels;
   private final Net money = new Net();
@@ -44,6 +45,7 @@ final class Escrow {
   Escrow(Contracts contracts, Receipt opening, long dueMs) {
     this.opening = opening.id();
     this.opener = payerOf(opening);
+    this.openedMs = opening.timeMs();
     this.dueMs = dueMs;
     this.labels = opening.effects().names().size();
     this.contracts = contracts;
@@ -96,6 +98,10 @@ final class Escrow {
   /** Only a run's first receipt shows it. */
   private static Optional<Hash> payerOf(Receipt receipt) {
     return receipt.movements().debits().stream().findFirst().map(Amount::purse);
+  }
+
+  long openedMs() {
+    return openedMs;
   }
 
   /** {@code retire()} withdraws the names at once, but the line beside it may print cuts later. */

@@ -49,6 +49,12 @@ final class EscrowCheck implements Check {
     return escrow != null && !escrow.isClosed();
   }
 
+  /** A call that was final by the time that its import ran may have lost its place. */
+  boolean ranBefore(Hash opening, long timeMs) {
+    Escrow escrow = byDeployment.get(opening);
+    return escrow != null && escrow.openedMs() < timeMs;
+  }
+
   /** Whether a program ended before a cut, or was refused by then. */
   boolean isOver(Hash opening, Witness.Cut cut) {
     Escrow escrow = byDeployment.get(opening);

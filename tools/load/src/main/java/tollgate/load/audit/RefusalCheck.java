@@ -10,6 +10,7 @@ import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Import;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -59,7 +60,8 @@ final class RefusalCheck implements Check {
         findings.checked("refusals", 1);
         if (movesAnything(receipt.movements())) {
           complain(sent, cut.height(), "and was charged", refusal);
-        } else if (!isTrue(refusal, sent, receipt, cut) && !followsAClose(refusal, sent, finalMs)) {
+        } else if (!isTrue(refusal, sent, receipt, cut, finalMs)
+            && !followsTheEnd(receipt, sent, finalMs)) {
           complain(sent, cut.height(), "without cause", refusal);
         }
       }
@@ -73,7 +75,8 @@ final class RefusalCheck implements Check {
         || credits.stream().anyMatch(it -> it.tokens() != 0);
   }
 
-  private boolean isTrue(Refusal refusal, Line.Sent sent, Receipt receipt, Witness.Cut cut) {
+  private boolean isTrue(
+      Refusal refusal, Line.Sent sent, Receipt receipt, Witness.Cut cut, long finalMs) {
     long height = cut.height();
     Runnable ifFalse = () -> complain(sent, height, "without cause", refusal);
     Net demand = PaymentCheck.demand(subject, sent, receipt);
@@ -82,9 +85,9 @@ final class RefusalCheck implements Check {
       // One that fits the balance by itself may be delayed, but not refused.
       case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0, ifFalse);
       case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut), ifFalse);
-      case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
-      case Refusal.ImportRetired it ->
-          escrows.isOver(it.wanted().pin(), cut) || isPastEnd(sent, receipt);
+      // One that was queued can no longer expire.
+      case Refusal.Expired _ -> finalMs > Workload.window(sentAtMs).untilMs();
+      case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
       case Refusal.ImportMissing it ->
           !escrows.isOpen(it.wanted().pin()) && !(sent.planned().action() instanceof Action.OldBid);
       case Refusal.NoRoom _ -> {
@@ -101,19 +104,17 @@ final class RefusalCheck implements Check {
     };
   }
 
-  /** A close that was queued ends its service before the later calls of the cut that runs it. */
-  private boolean followsAClose(Refusal refusal, Line.Sent sent, long finalMs) {
-    return refusal instanceof Refusal.ImportRetired
+  /**
+   * A service refuses calls from the moment of its end, before any receipt tells of that, and from
+   * that of a queued close which this cut has run. A call counts from when it was final.
+   */
+  private boolean followsTheEnd(Receipt receipt, Line.Sent sent, long finalMs) {
+    return receipt.refusal() instanceof Refusal.ImportRetired(Import wanted)
         && subject.usesServices()
         && sent.planned().action() instanceof Action.Call call
-        && closedMs.getOrDefault(call.opening(), Long.MAX_VALUE) < finalMs;
-  }
-
-  /** A service refuses calls from the moment of its end, before any receipt tells of that. */
-  private boolean isPastEnd(Line.Sent sent, Receipt receipt) {
-    return subject.usesServices()
-        && sent.planned().action() instanceof Action.Call call
-        && receipt.timeMs() >= subject.latestEndMs(call);
+        && (subject.latestEndMs(call)
+                <= (escrows.ranBefore(wanted.pin(), finalMs) ? finalMs : receipt.timeMs())
+            || closedMs.getOrDefault(call.opening(), Long.MAX_VALUE) < finalMs);
   }
 
   /** For a purse that is not followed the answer comes later, and is true until then. */

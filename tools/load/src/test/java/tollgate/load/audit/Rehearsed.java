@@ -67,7 +67,8 @@ record Rehearsed(
     Workload workload = new Workload(plan, Desk.DOMAIN, start.atMs());
     List<Order> orders = new ArrayList<>(workload.orders().toList());
     Map<Hash, Planned> planned = new HashMap<>();
-    while (desk.nowMs() < start.atMs() + 20_000) {
+    long endMs = start.atMs() + 20_000;
+    while (desk.nowMs() < endMs) {
       List<Deployment> arrived = new ArrayList<>();
       while (!orders.isEmpty() && orders.getFirst().atMs() + TRAVEL_MS < desk.nowMs() + CUT_MS) {
         arrived.add(workload.sign(orders.getFirst()));
@@ -75,6 +76,9 @@ record Rehearsed(
       }
       Applied applied = desk.cut(CUT_MS, arrived);
       cuts.add(new Cut(applied.checkpoint(), applied.receipts()));
+      if (desk.ledger().queuedBytes().values().stream().anyMatch(bytes -> bytes > 0)) {
+        endMs = Math.clamp(desk.nowMs() + 2_000, endMs, start.atMs() + 60_000);
+      }
     }
     Map<Hash, Long> closing = new HashMap<>();
     PURSES.stream()

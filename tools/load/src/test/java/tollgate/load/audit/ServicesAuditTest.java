@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
+import tollgate.kernel.CutLimits;
+import tollgate.kernel.Tariff;
 import tollgate.load.Desk;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Contracts;
@@ -26,6 +28,8 @@ import tollgate.load.plan.Schedule;
 import tollgate.load.plan.Shape;
 import tollgate.load.record.Share;
 import tollgate.load.workload.Workload;
+import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
@@ -35,6 +39,9 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Surcharge;
+import tollgate.state.GatedRules;
+import tollgate.state.Rulebook;
+import tollgate.state.Rules;
 
 /** The workload as services: its true history is clean, and each planted fault is caught. */
 class ServicesAuditTest {
@@ -243,6 +250,46 @@ class ServicesAuditTest {
 
     assertThat(broken(network.replacing(bid))).contains(Promise.REFUSAL_JUSTIFIED);
     assertThat(broken(network.replacing(bid, queued))).doesNotContain(Promise.REFUSAL_JUSTIFIED);
+    Receipt bidFirst = with(with(queued, "id", bid.id()), "timeMs", close.timeMs() - 2);
+    assertThat(broken(network.replacing(bid, bidFirst, queued)))
+        .as("the bid was final before the close")
+        .contains(Promise.REFUSAL_JUSTIFIED);
+  }
+
+  @Test
+  void aCallThatWasQueuedInTimeIsRefusedAsLate() throws IOException {
+    Receipt post = first(Action.Post.class, Status.EXECUTED, _ -> true);
+    Receipt lane =
+        first(
+            Action.OpenLane.class,
+            Status.EXECUTED,
+            it -> it.effects().names().equals(post.effects().names()));
+    Receipt queued = queued(post, TRUE.cuts().get((int) post.height()));
+    Receipt late = first(Action.Bid.class, Status.REFUSED, _ -> true);
+    Receipt anHourOn = with(with(late, "id", post.id()), "timeMs", post.timeMs() + 3_600_000);
+
+    for (Refusal excuse :
+        List.of(
+            new Refusal.ImportRetired(new Import(post.effects().names().getFirst(), lane.id())),
+            new Refusal.Expired(0))) {
+      Receipt refused = with(anHourOn, "refusal", excuse);
+      assertThat(broken(TRUE.replacing(post, refused))).doesNotContain(Promise.REFUSAL_JUSTIFIED);
+      assertThat(broken(TRUE.replacing(post, queued, refused))).contains(Promise.REFUSAL_JUSTIFIED);
+    }
+  }
+
+  /** The queue grows to over ten seconds, so some bids lose their places behind their openings. */
+  @Test
+  void aLedgerThatQueuesNearlyAllIsClean() throws IOException {
+    CutLimits.Size size =
+        new CutLimits.Size(6, 256, 8_000_000, 5_000_000, 1_000_000, 1_500_000, 32_000);
+    CutLimits small = new CutLimits(size, CutLimits.STANDARD.runs(), CutLimits.STANDARD.waiting());
+    Rules rules = new GatedRules(Edition.NEWEST, Budget.DEFAULT.within(small), Tariff.DEVELOPMENT);
+    Plan plan = new Plan(1, Schedule.steady(100, 8), POPULATION).sentTo(Contracts.SERVICES);
+    Rehearsed network = Rehearsed.on(new Desk(Rulebook.of(rules)), plan);
+
+    assertThat(network.receipts().filter(Receipt::isQueued)).hasSizeGreaterThan(600);
+    assertThat(audit(network.record(Share.ALL), network).violations()).isEmpty();
   }
 
   @Test
