@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -23,8 +24,10 @@ import tollgate.hostile.Family;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
+import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Packed;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 import tollgate.prover.Prover;
@@ -92,6 +95,47 @@ class VerdictsTest {
     assertThat(unpacked)
         .extracting(CheckedCut.Entry::attached)
         .containsExactly(Admitted.program(good).orThrow(), null);
+  }
+
+  @Test
+  void eachRowIsItsOwnEntrysWhereverTheInvalidOnesLie() {
+    List<Deployment> all =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(i -> String.join(" | ", Collections.nCopies(i, "emit(1)")))
+            .map(source -> signed(Prover.prove(source).orThrow().program().bytes()))
+            .toList();
+    for (int forgedBits = 0; forgedBits < 1 << all.size(); forgedBits++) {
+      List<byte[]> sent = new ArrayList<>();
+      List<Deployment> valid = new ArrayList<>();
+      for (Deployment each : all) {
+        if ((forgedBits >> sent.size() & 1) == 0) {
+          valid.add(each);
+          sent.add(each.toBytes());
+        } else {
+          sent.add(each.withSignature(KEY.publicKey(), Bytes.wrap(new byte[64])).toBytes());
+        }
+      }
+
+      CheckedBlock checked = check(Payload.of(sent));
+
+      assertThat(checked.invalidEntries()).isEqualTo(Integer.bitCount(forgedBits));
+      assertThat(checked.count()).isEqualTo(valid.size());
+      for (int i = 0; i < valid.size(); i++) {
+        assertIsRowOf(valid.get(i), checked.entries(), i);
+      }
+    }
+  }
+
+  private void assertIsRowOf(Deployment deployment, Packed entries, int index) {
+    Authorized signed = Authorized.check(deployment, DOMAIN).orThrow();
+    Admitted alone = Admitted.check(signed, Admitted.program(deployment).orThrow()).orThrow();
+    CheckedCut.Entry back = verdicts.unpack(entries, index);
+
+    assertThat(entries.encoding(index)).isEqualTo(deployment.toBytes());
+    assertThat(entries.bound(index)).isEqualTo(alone.bound());
+    assertThat(back.authorized().id()).isEqualTo(deployment.id());
+    assertThat(Admitted.check(back.authorized(), back.attached()).orThrow().demand())
+        .isEqualTo(alone.demand());
   }
 
   @Test

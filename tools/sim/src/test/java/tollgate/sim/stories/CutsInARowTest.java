@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,41 @@ final class CutsInARowTest {
 
     rig.members().forEach(it -> it.loop().setJobMicros(_ -> 100));
     rig.audit();
+  }
+
+  /** The network soon slows to an even pace, and the rows end. With stalls they go on. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soItDoesIfTheRowsGoOnThroughEach(long seed) {
+    EpochRig rig = new EpochRig(seed, 4, 4, Rig.SETTINGS);
+    Random stalls = new Random(seed);
+    rig.members().forEach(it -> stall(it, stalls));
+    assertRowsIn(rig, 5);
+
+    rig.at(1).losePower();
+    assertRowsIn(rig, 2);
+    rig.at(1).start();
+    stall(rig.at(1), stalls);
+    assertRowsIn(rig, 4);
+    rig.propose(0, rig.change(List.of(3, 2, 1, 0)));
+    rig.awaitEpoch(1);
+    assertRowsIn(rig, 3);
+
+    rig.members().forEach(it -> it.loop().setJobMicros(_ -> 100));
+    rig.audit();
+  }
+
+  private void assertRowsIn(EpochRig rig, int seconds) {
+    offered = 0;
+    rig.world.runFor(seconds * SECOND);
+    assertThat(offered).isGreaterThan(2 * seconds);
+  }
+
+  private void stall(Machine machine, Random stalls) {
+    machine.loop().setAssistants(idle);
+    machine
+        .loop()
+        .setJobMicros(by -> by == Loop.Worker.EXECUTE && stalls.nextInt(5) == 0 ? 300_000 : 500);
   }
 
   private void slowDown(Machine machine) {

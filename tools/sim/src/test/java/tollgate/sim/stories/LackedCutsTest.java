@@ -18,6 +18,7 @@ import tollgate.validator.IntentSearch.Findings;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.feed.FeedPage;
 
 /** However a validator came to lack the cuts of its receipts, it fetches them. */
@@ -50,7 +51,7 @@ final class LackedCutsTest {
       rig.awaitEpoch(0);
       rig.world.runFor(10 * SECOND);
       assertThat(told(wiped)).isEqualTo(Phase.FILLING);
-      assertThat(intentsAt(rig, wiped, ids)).isInstanceOf(Answer.Withheld.class);
+      assertStillFills(rig, wiped, ids);
       wiped.losePower();
     }
 
@@ -109,7 +110,7 @@ final class LackedCutsTest {
     ids = List.copyOf(rig.saved.keySet());
     rig.world.runFor(10 * SECOND);
     assertThat(told(leaper)).isEqualTo(Phase.READY);
-    assertThat(intentsAt(rig, leaper, ids)).isInstanceOf(Answer.Withheld.class);
+    assertStillFills(rig, leaper, ids);
 
     leaper.start();
     lie(it -> it);
@@ -172,7 +173,13 @@ final class LackedCutsTest {
     return List.copyOf(((Answer.Given<Findings>) answer).value().byId().values());
   }
 
-  static Answer<Findings> intentsAt(EpochRig rig, Machine machine, List<Hash> ids) {
+  /** It withholds them because it lacks their cuts, and not for being busy or stale. */
+  static void assertStillFills(EpochRig rig, Machine machine, List<Hash> ids) {
+    Unavailable filling = new Unavailable(Unavailable.Reason.BEHIND, Phase.FILLING.meaning());
+    assertThat(intentsAt(rig, machine, ids)).isEqualTo(new Answer.Withheld<>(filling));
+  }
+
+  private static Answer<Findings> intentsAt(EpochRig rig, Machine machine, List<Hash> ids) {
     List<Answer<Findings>> answers = new ArrayList<>();
     machine.validator().intents(ids, answers::add);
     rig.await("it answers", () -> !answers.isEmpty());

@@ -15,6 +15,7 @@ import tollgate.host.fake.FakeLinks;
 import tollgate.protocol.Deployment;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
+import tollgate.validator.metrics.Count;
 
 /**
  * A region is too small to have a leader replaced, so it must be served without that leader's help.
@@ -120,6 +121,7 @@ class LyingLeaderTest {
     long reached = rig.at(leader).executedHeight();
     assertThat(reached).isGreaterThan(height + 80);
     assertThat(membersOf(region)).allMatch(it -> rig.at(it).executedHeight() > reached - 50);
+    assertThat(membersOf(region)).as("by cuts").allMatch(it -> rig.count(it, Count.LEAPS) == 0);
   }
 
   private void loseBlocksTo(int member) {

@@ -127,11 +127,10 @@ final class Rig {
     return this;
   }
 
-  /** Asserts that a member has fetched so many snapshots, or has leapt in the place of each. */
+  /** Asserts that a member has fetched so many snapshots, or with leaps, has leapt for the last. */
   void assertFetched(int member, long snapshots) {
-    long leaps = hasLeaps ? count(member, Count.LEAPS) : 0;
-    assertThat(count(member, Count.SNAPSHOTS_FETCHED))
-        .isBetween(Math.max(0, snapshots - leaps), snapshots);
+    assertThat(count(member, Count.SNAPSHOTS_FETCHED)).isEqualTo(snapshots - (hasLeaps ? 1 : 0));
+    assertThat(count(member, Count.LEAPS) > 0).as("it has leapt").isEqualTo(hasLeaps);
   }
 
   IntStream members() {

@@ -15,7 +15,6 @@ import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.IntentSearch;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
-import tollgate.validator.answer.Answer;
 
 /** Leaps lose no receipt and strand no one, with default settings and every disk whole. */
 final class SkippedHeightsTest {
@@ -136,7 +135,7 @@ final class SkippedHeightsTest {
     Machine leaper = rig.at(3);
     leapOver(rig, leaper, 8);
     List<Hash> ids = List.copyOf(rig.saved.keySet());
-    assertThat(LackedCutsTest.intentsAt(rig, leaper, ids)).isInstanceOf(Answer.Withheld.class);
+    LackedCutsTest.assertStillFills(rig, leaper, ids);
 
     rig.world.runFor(30 * SECOND);
     leaper.losePower();

@@ -240,8 +240,8 @@ class StateOnDiskTest {
     rig.assertHasAllSaved(0);
 
     rig.assertFetched(0, 1);
-    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED))
-        .isBetween(rig.count(0, Count.SNAPSHOTS_FETCHED), MANY_PURSES * 40L / 500);
+    assertThat(rig.count(0, leaps ? Count.LEAP_BYTES : Count.SNAPSHOT_BYTES_FETCHED))
+        .isBetween(1L, MANY_PURSES * 40L / 500);
   }
 
   @BothWays
