@@ -1,17 +1,20 @@
 # A payment stood while its order bounced, on a name that an earlier caller had left
 
-- Ids: `name-from-a-map-pays-without-its-order`
-- Status: open
+- Ids: `name-from-a-map-pays-without-its-order`, `name-in-a-closure-pays-without-its-order`
+- Status: fixed
 - Found by: a model tester
-- Test: [`KeptNamesTest`](../../calculus/prover/src/test/java/tollgate/prover/KeptNamesTest.java). Its `oneWhoseTillAnyCallerCanReplaceIsRefused` is expected to fail
-- Meanwhile: prove the contract's source again, and put the order and the payment under one `try`
+- Test: [`KeptNamesTest`](../../calculus/prover/src/test/java/tollgate/prover/KeptNamesTest.java)
 
-**Seen.** A shop merged a caller's map into its settings, and sent each order on `@(all.get("till"))`. Someone set the till to a name with a toll of 61. The next customer paid 900, and the order bounced. An untyped field did the same, and 0.8.0 passes both too.
+**Seen.** A shop merged a caller's map into its settings, and sent each order on `@(all.get("till"))`. Someone set the till to a name with a toll of 61. The next customer paid 900, and the order bounced. An untyped field did the same, as did a map that stayed in the scope of the contract that sells, and 0.8.0 passes both too.
 
 **Cause.** [The check of offers](../strangers-prices.md) excused whatever came from a caller, as if it were that very call's return channel.
 
-**Fixed.** A source is refused as `toll-unknown` if such a name, or such code, may have passed through the state or from one call to another. A field whose sort states a toll is still excused.
+**Fix.** A source is refused as `toll-unknown` if such a name, or such code, may have passed from one call to another: through the state, a message, or the scope of a receive. A field whose sort states a toll is still excused.
 
-**Still open.** Built and running code is not held to the rule. The flow does not tell a map's entries apart, so the rule also refuses a sound shop that keeps `m.union({"till": *own})`. An author can add a `try`, but the users of a running contract could no longer call it.
+The users of a running contract cannot add a `try`, so built code is refused only if all of these hold. `PlantedNames` follows each key through `union` and `set` for that.
 
-**To try.** Follow each key through `union`, and then refuse built code where a caller can surely set the name.
+- A caller whom nothing has checked can put the name there.
+- It lies in a field or a variable, or under a fixed key, and so serves other callers.
+- The call that uses it pays with its own caller's money.
+
+**Limits.** A running contract passes if only its owner can set the name, or if the key is computed. Prove its source to hold it to the wider rule.

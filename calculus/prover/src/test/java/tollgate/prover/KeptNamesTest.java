@@ -3,11 +3,9 @@ package tollgate.prover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name that one caller left in the state is a stranger's to the next. */
 class KeptNamesTest {
@@ -26,9 +24,11 @@ class KeptNamesTest {
     return Prover.prove(source) instanceof Unproved why ? why.code() : "proves";
   }
 
-  private static Optional<Unproved> objectionToBuilt(String source) {
+  private static String verdictOnBuilt(String source) {
     Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
-    return Inspection.objectionToBuilt(built.program(), Map.of());
+    return Inspection.objectionToBuilt(built.program(), Map.of())
+        .map(Unproved::code)
+        .orElse("passes");
   }
 
   @ParameterizedTest
@@ -41,6 +41,7 @@ class KeptNamesTest {
           all.set("till", x); ORDER; toll-unknown
           m; try { ORDER } else { Nil }; proves
           all; ORDER; proves
+          m.union({"till": *own}); ORDER; proves
           m; PAY | @(mine.get("till"))!(1); proves
           m; new r in { PAY | r!(mine.get("till")) | for (@it <- r) { @it!(1) } }; proves
           """)
@@ -55,17 +56,68 @@ class KeptNamesTest {
     assertThat(verdict(source)).isEqualTo("toll-unknown");
   }
 
-  @Test
-  void aRunningShopWhoseTillNoCallerCanReplaceCanStillBeCalled() {
-    assertThat(objectionToBuilt(shop("m.union({\"till\": *own})", "ORDER"))).isEmpty();
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          all.union(m); ORDER; toll-unknown
+          m; ORDER; toll-unknown
+          all.set("till", x); ORDER; toll-unknown
+          {"till": *own}.union(m); ORDER; toll-unknown
+          all.set("till", m.get("a")); ORDER; toll-unknown
+          m; PAY | try { @(all.get("till"))!(1) } else { Nil }; toll-unknown
+          m; try { ORDER } else { Nil }; passes
+          m.union({"till": *own}); ORDER; passes
+          all.union({"note": x}); ORDER; passes
+          all.set("note", x); ORDER; passes
+          all.set(caller(), x); PAY | @(all.get(caller()))!(1); passes
+          """)
+  void aRunningShopIsRefusedIfAnyoneCanReplaceItsTill(String put, String buy, String expected) {
+    assertThat(verdictOnBuilt(shop(put, buy))).isEqualTo(expected);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/name-from-a-map-pays-without-its-order.md",
-      withExceptions = AssertionError.class)
-  void oneWhoseTillAnyCallerCanReplaceIsRefused() {
-    assertThat(objectionToBuilt(shop("all.union(m)", "ORDER")).map(Unproved::code))
-        .contains("toll-unknown");
+  void alsoIfItKeepsTheTillInAField() {
+    assertThat(
+            verdictOnBuilt(
+                """
+                new put, buy, state, own in { publish put | publish buy | state!(0, {"till": *own}) |
+                  contract own(@order) = { emit(order) } |
+                  contract put(@m: Map) = { for (@n, _ <- state) { state!(n, m) } } |
+                  contract buy(@pay: Stack) = { for (_, @all <<- state) {
+                    deposit(pay, deployer()) | @(all.get("till"))!(1) } } }"""))
+        .isEqualTo("toll-unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          contract buy(@pay: Stack) = { ORDER }; toll-unknown; toll-unknown
+          for (@pay: Stack <- buy) { ORDER }; toll-unknown; toll-unknown
+          match all.get("a") { t => contract buy(@pay: Stack) = { PAY | @t!(1) } }; toll-unknown; toll-unknown
+          match all.get("a") { t => contract inner(@n) = { @t!(n) } } } | contract buy(@pay: Stack) = { PAY | inner!(1); toll-unknown; toll-unknown
+          if (caller() == deployer()) { contract buy(@pay: Stack) = { ORDER } }; toll-unknown; passes
+          contract buy(@pay: Stack) = { try { ORDER } else { Nil } }; proves; passes
+          contract buy(@pay: Stack, @mine: Map) = { match mine.get("a") { t => new r in { PAY | r!() | for (<- r) { @t!(1) } } } }; proves; passes
+          """)
+  void orInTheScopeOfAContract(String inside, String ofSource, String ofBuilt) {
+    String source =
+        "new put, buy, inner in { publish put | publish buy | for (@all: Map <- put) { %s } }"
+            .formatted(inside.replace("ORDER", ORDER).replace("PAY", "deposit(pay, deployer())"));
+    assertThat(verdict(source)).isEqualTo(ofSource);
+    assertThat(verdictOnBuilt(source)).isEqualTo(ofBuilt);
+  }
+
+  @Test
+  void butNotIfOnlyItsOwnerCan() {
+    String source =
+        shop("m", "ORDER")
+            .replace(
+                "= { for (@all <- state) {",
+                "= { if (caller() == deployer()) for (@all <- state) {");
+    assertThat(verdictOnBuilt(source)).isEqualTo("passes");
   }
 }

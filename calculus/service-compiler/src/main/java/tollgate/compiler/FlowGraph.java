@@ -3,7 +3,6 @@ package tollgate.compiler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -25,14 +24,14 @@ final class FlowGraph {
 
   private final Globals globals;
   private final Counted counted;
-  private final Callers callers;
+  final Callers callers;
   private int lastTemporary = Step.FIRST_TEMPORARY;
   private boolean isInRequirement;
 
-  FlowGraph(Globals globals, Term routine, Set<Integer> callersSlots) {
+  FlowGraph(Globals globals, Term routine, List<Callers.Whose> parameters) {
     this.globals = globals;
     counted = new Counted(routine);
-    callers = new Callers(routine, callersSlots);
+    callers = new Callers(routine, parameters, it -> globals.payments.graphOf(it).callers);
     end = pass();
     start = flow(routine, Step.RESULT, end);
     steps.forEach(Step::findUsesInLastTurn);
@@ -137,7 +136,7 @@ final class FlowGraph {
   private Step rehome(List<Term> places, Term.Apply of, Step next) {
     Step first = next;
     for (Term place : places) {
-      if (place instanceof Term.Local(int slot) && !callers.isNamedBy(of)) {
+      if (place instanceof Term.Local(int slot) && !callers.namedBy(of).isCaller()) {
         first = step(new Step.Rehome(slot), first);
       }
     }
@@ -145,8 +144,11 @@ final class FlowGraph {
   }
 
   private Step deposit(List<Term> places, Term.Apply of, Step next) {
-    return callers.isNamedBy(of) && places.getFirst() instanceof Term.Local(int slot)
-        ? step(new Step.GiveBack(slot, globals.payments.nameOf(places.getFirst())), next)
+    Callers.Whose payee = callers.namedBy(of);
+    return payee.mayBeCaller() && places.getFirst() instanceof Term.Local(int slot)
+        ? step(
+            new Step.GiveBack(slot, globals.payments.nameOf(places.getFirst()), payee.isCaller()),
+            next)
         : move(places, Step.PAID, true, change(next));
   }
 

@@ -30,7 +30,7 @@ import tollgate.kernel.service.Term;
  * </ul>
  *
  * <p>Where the amount may have chosen the way, what is paid after the meeting makes up for nothing,
- * unless all of the stack goes to another than the caller.
+ * unless all of the stack goes to one who cannot be the caller.
  */
 final class Payments {
   /**
@@ -97,7 +97,7 @@ final class Payments {
 
   private final Globals globals;
   private final IdentityHashMap<Term, String> names = new IdentityHashMap<>();
-  private final IdentityHashMap<Term, Map<Set<Integer>, FlowGraph>> graphs =
+  private final IdentityHashMap<Term, Map<List<Callers.Whose>, FlowGraph>> graphs =
       new IdentityHashMap<>();
   private final Map<Visit, List<Token>> outcomes = new HashMap<>();
   private final SequencedSet<Handover> handovers = new LinkedHashSet<>();
@@ -117,7 +117,7 @@ final class Payments {
 
   /** Reports what a routine skips, whose first so many locals have one origin. */
   void check(Term routine, int parameters, Origin origin) {
-    FlowGraph graph = graphOf(routine, Set.of());
+    FlowGraph graph = graphOf(routine, List.of());
     List<Visit> sources = new ArrayList<>();
     for (int slot = 0; slot < parameters; slot++) {
       sources.add(new Visit(graph.start, new Token(origin, slot)));
@@ -151,7 +151,11 @@ final class Payments {
     }
   }
 
-  private FlowGraph graphOf(Term routine, Set<Integer> callers) {
+  FlowGraph graphOf(Step.Callee callee) {
+    return graphOf(globals.methods.at(callee.method()).routine().body(), callee.callers());
+  }
+
+  private FlowGraph graphOf(Term routine, List<Callers.Whose> callers) {
     return graphs
         .computeIfAbsent(routine, _ -> new HashMap<>())
         .computeIfAbsent(callers, _ -> new FlowGraph(globals, routine, callers));
@@ -284,8 +288,7 @@ final class Payments {
   }
 
   private List<Token> outcomesOf(Step.Callee callee, Token given) {
-    Term routine = globals.methods.at(callee.method()).routine().body();
-    FlowGraph graph = graphOf(routine, callee.callers());
+    FlowGraph graph = graphOf(callee);
     Visit entry = new Visit(graph.start, given);
     List<Token> left = outcomes.get(entry);
     if (left == null) {

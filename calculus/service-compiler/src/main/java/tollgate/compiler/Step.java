@@ -38,8 +38,12 @@ final class Step {
   /** Moves a place's tokens, or a part of them, to any of some others. */
   record Move(int from, String name, List<Integer> to, boolean isWhole) implements Action {}
 
-  /** Pays all of a place to the caller. That is a change, unless it is the caller's own stack. */
-  record GiveBack(int from, String name) implements Action {}
+  /**
+   * Pays all of a place to the caller. That is a change, unless it is the caller's own stack.
+   *
+   * @param isSure false if the payee may be another
+   */
+  record GiveBack(int from, String name, boolean isSure) implements Action {}
 
   /** Gives a place's tokens another home than the caller, who gets them if no one else does. */
   record Rehome(int place) implements Action {}
@@ -53,7 +57,7 @@ final class Step {
   record Zero(int number) implements Action {}
 
   /** A method, and which of its parameters are given the caller's address. */
-  record Callee(int method, Set<Integer> callers) {}
+  record Callee(int method, List<Callers.Whose> callers) {}
 
   record Call(Callee callee, List<Integer> arguments, int to) implements Action {}
 
@@ -159,7 +163,8 @@ final class Step {
       case Clear it when it.places().contains(place) -> List.of();
       case Call it when it.arguments().contains(place) -> List.of(PAID);
       case Rehome it when it.place() == place -> List.of(PAID);
-      case GiveBack it when it.from() == place -> countsGivingBack ? List.of(PAID) : List.of();
+      case GiveBack it when it.from() == place ->
+          countsGivingBack || !it.isSure() ? List.of(PAID) : List.of();
       case Move it when it.from() == place ->
           Stream.concat(it.to().stream(), it.isWhole() ? Stream.empty() : Stream.of(place))
               .filter(to -> to != REFUNDED)

@@ -174,6 +174,21 @@ class MovesTest {
           false | if (count(pay) >= 100) { PRICE }; deposit(pay, caller())
           false | if (count(pay) >= 100) { PRICE }; giveChange(pay)
           false | if (count(pay) >= 100) { PRICE }; let back = home(pay) else caller(); deposit(pay, back)
+          false | if (count(pay) >= 100) { PRICE }; deposit(pay, who())
+          false | if (count(pay) >= 100) { PRICE }; deposit(pay, same(caller()))
+          true | if (count(pay) >= 100) { PRICE }; deposit(pay, same(owner))
+          false | if (count(pay) >= 100) { PRICE }; toFirst(pay, (caller(), owner))
+          true | if (count(pay) >= 100) { PRICE }; toFirst(pay, (owner, caller()))
+          false | let (a, _) = (caller(), 1); if (count(pay) >= 100) { PRICE }; deposit(pay, a)
+          false | var a = owner; a = caller(); if (count(pay) >= 100) { PRICE }; deposit(pay, a)
+          false | var a = owner; each b in [caller()] { a = b }; if (count(pay) >= 100) { PRICE }; deposit(pay, a)
+          false | if (count(pay) >= 100) { PRICE }; deposit(pay, if (time > 0) { owner } else { caller() })
+          false | last = caller(); if (count(pay) >= 100) { PRICE }; deposit(pay, last)
+          false | remember(); if (count(pay) >= 100) { PRICE }; deposit(pay, last)
+          true | if (count(pay) >= 100) { PRICE }; deposit(pay, last); remember()
+          false | agents.put(owner, caller()); if (count(pay) >= 100) { PRICE }; deposit(pay, agents.get(owner) else owner)
+          true | if (count(pay) >= 100) { PRICE }; deposit(pay, agents.get(caller()) else owner)
+          false | if (count(pay) >= 100) { let due = pay.upTo(100); deposit(due, agents.get(owner) else caller()) }; FEE
           true | if (count(pay) >= 100) { PRICE }; settle(pay)
           true | if (count(pay) >= 100) { PRICE }; FEE; refund(pay)
           false | let buyer = caller(); if (count(pay) >= 100) { PRICE }; deposit(pay, buyer)
@@ -269,6 +284,12 @@ class MovesTest {
           table seen: Nat -> Nat
           private method settle(pay: Stack) { deposit(pay, owner) }
           private method giveChange(rest: Stack) { deposit(rest, caller()) }
+          cell last: Address = owner
+          table agents: Address -> Address
+          private method who(): Address { return caller() }
+          private method same(it: Address): Address { return it }
+          private method remember() { last = caller() }
+          private method toFirst(rest: Stack, both: (Address, Address)) { let (a, _) = both; deposit(rest, a) }
           private method note(n: Nat) { sold = n }
           private method charge(n: Nat, pay: Stack) { if (n > 99) { PRICE } }
           method buy(time: Int, pay: Stack) { sold += 1; %s }

@@ -16,6 +16,7 @@ import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Custody;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Origins;
 import tollgate.prover.flow.Store;
 import tollgate.prover.flow.Triggers;
 import tollgate.prover.flow.Value;
@@ -35,6 +36,7 @@ final class Offers {
   private final Entries entries;
   private final OwnItems ownItems;
   private @Nullable KeptValues kept;
+  private @Nullable PlantedNames planted;
 
   private Offers(Subject subject) {
     this.subject = subject;
@@ -45,21 +47,43 @@ final class Offers {
 
   static void check(Subject subject) {
     Offers offers = new Offers(subject);
-    List<Proc> uses = subject.flow.procs.stream().filter(offers::isUnpriced).toList();
+    List<Proc> uses =
+        subject.flow.procs.stream()
+            .filter(it -> offers.isUnpriced(it) || offers.isPlanted(it))
+            .toList();
     if (!uses.isEmpty()) {
       offers.check(uses);
     }
   }
 
   private boolean isUnpriced(Proc proc) {
+    boolean isSource = subject.stage == Subject.Stage.SOURCE;
     return proc instanceof Proc.Send send
         ? (isStrangers(send.channel())
                 || isComputed(send.channel())
                 || isUnregistered(send)
-                || isEarlierCallers(send.channel()))
+                || (isSource && isEarlierCallers(send.channel(), proc)))
             && !ownItems.isOne(send.channel(), send)
         : proc instanceof Proc.Eval eval
-            && (isStrangers(eval.code()) || isEarlierCallers(eval.code()));
+            && (isStrangers(eval.code()) || (isSource && isEarlierCallers(eval.code(), proc)));
+  }
+
+  /**
+   * Built code may hold its users' money, so of the names that earlier callers may have left, it is
+   * refused only for one that anyone can surely leave, and that can cost a later caller's payment.
+   */
+  private boolean isPlanted(Proc proc) {
+    Expr used =
+        proc instanceof Proc.Send send
+            ? send.channel()
+            : proc instanceof Proc.Eval it ? it.code() : null;
+    if (used == null || subject.stage == Subject.Stage.SOURCE || !isEarlierCallers(used, proc)) {
+      return false;
+    }
+    if (planted == null) {
+      planted = new PlantedNames(flow, subject.routes);
+    }
+    return planted.isOne(new Origins.Site(used, proc));
   }
 
   /** A stack in the message itself goes home if the message is left out. */
@@ -69,9 +93,14 @@ final class Offers {
     Triggers triggers = new Triggers(flow, subject.routes, _ -> false);
     Custody custody = new Custody(flow, subject.routes);
     Payouts payouts = new Payouts(flow, subject.routes, custody, triggers, subject.publishers);
-    List<Proc> payments =
-        running.stream().filter(it -> payouts.isOne(it) || handsOver(it)).toList();
+    List<Proc> all = running.stream().filter(it -> payouts.isOne(it) || handsOver(it)).toList();
     for (Proc use : uses.stream().filter(running::contains).toList()) {
+      List<Proc> payments =
+          isUnpriced(use)
+              ? all
+              : all.stream()
+                  .filter(it -> !payouts.paysFromState(it) && areOfOneCall(it, use, triggers))
+                  .toList();
       if (flow.isTried(use)
           ? payments.stream()
               // One recipient of what a contract kept must not be able to stop the others' payouts.
@@ -211,18 +240,14 @@ final class Offers {
         && flow.values(send.channel()).stream().anyMatch(Value.Registered.class::isInstance);
   }
 
-  /**
-   * A caller answers for an untyped name only in the call that brought it. The flow does not tell a
-   * map's entries apart, so only a new source is refused: built code may hold its users' money.
-   */
-  private boolean isEarlierCallers(Expr used) {
-    if (subject.stage != Subject.Stage.SOURCE
-        || flow.values(used).stream()
-            .noneMatch(
-                it ->
-                    Flow.isFromCaller(it)
-                        && Store.mayBeAnyName(it)
-                        && entries.sortOf(it) instanceof Sort.Basic)) {
+  /** A caller answers for an untyped name only in the call that brought it. */
+  private boolean isEarlierCallers(Expr used, Proc user) {
+    if (flow.values(used).stream()
+        .noneMatch(
+            it ->
+                Flow.isFromCaller(it)
+                    && Store.mayBeAnyName(it)
+                    && entries.sortOf(it) instanceof Sort.Basic)) {
       return false;
     }
     if (kept == null) {
@@ -231,7 +256,7 @@ final class Offers {
           new KeptValues(
               flow, subject.routes, triggers, (one, other) -> areOfOneCall(one, other, triggers));
     }
-    return kept.mayBeOne(used);
+    return kept.mayBeOne(used, user);
   }
 
   private boolean isStrangers(Expr used) {

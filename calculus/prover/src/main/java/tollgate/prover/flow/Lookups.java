@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -28,6 +29,7 @@ public final class Lookups {
 
   private final Expr key;
   private final List<Site> values = new ArrayList<>();
+  private final List<Site> unread = new ArrayList<>();
   private final Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private boolean mayBeMissing;
   private boolean isComplete = true;
@@ -42,10 +44,41 @@ public final class Lookups {
   /** For a {@code get} or a {@code getOrElse}, without its default. */
   public static Found of(Flow flow, Origins origins, Site lookUp) {
     Lookups lookups = new Lookups(flow, lookUp.operand(1).expr());
-    for (Deque<Site> due = new ArrayDeque<>(List.of(lookUp.operand(0))); !due.isEmpty(); ) {
-      origins.of(due.remove()).forEach(map -> lookups.read(map, due));
-    }
+    lookups.follow(origins, lookUp.operand(0));
     return new Found(lookups.values, lookups.mayBeMissing, lookups.isComplete, lookups.isAllSeen);
+  }
+
+  /** The values that it may find, and the maps from elsewhere that it may find one in. */
+  public static List<Site> sourcesOf(Flow flow, Origins origins, Site lookUp) {
+    Lookups lookups = new Lookups(flow, lookUp.operand(1).expr());
+    lookups.follow(origins, lookUp.operand(0));
+    List<Site> maps = new ArrayList<>();
+    while (!lookups.unread.isEmpty()) {
+      Site map = lookups.unread.removeLast();
+      if (map.expr() instanceof Expr.Apply it && it.op() == Op.UNION) {
+        map.operands().forEach(part -> lookups.follow(origins, part));
+      } else {
+        maps.add(map);
+      }
+    }
+    return Stream.concat(lookups.values.stream(), maps.stream()).toList();
+  }
+
+  private void follow(Origins origins, Site first) {
+    for (Deque<Site> due = new ArrayDeque<>(List.of(first)); !due.isEmpty(); ) {
+      origins.of(due.remove()).forEach(map -> read(map, due));
+    }
+  }
+
+  private boolean isWrittenWithKey(Expr map) {
+    return switch (flow.nesting().resolve(map)) {
+      case Expr.Const(Data.MapOf literal) ->
+          literal.entries().stream().anyMatch(it -> isKey(new Expr.Const(it.key())));
+      case Expr.Apply it when it.op() == Op.MAP ->
+          IntStream.range(0, it.operands().size() / 2)
+              .anyMatch(i -> isKey(it.operands().get(2 * i)));
+      default -> false;
+    };
   }
 
   private void read(Site map, Deque<Site> bases) {
@@ -65,6 +98,8 @@ public final class Lookups {
         values.addAll(mayBeKey(it.operands().get(1)) ? List.of(map.operand(2)) : List.of());
         bases.addAll(isKey(it.operands().get(1)) ? List.of() : List.of(map.operand(0)));
       }
+      case Expr.Apply it when it.op() == Op.UNION && isWrittenWithKey(it.operands().get(1)) ->
+          bases.add(map.operand(1));
       case Expr.Apply it when it.op() == Op.DELETE -> {
         mayBeMissing |= mayBeKey(it.operands().get(1));
         bases.add(map.operand(0));
@@ -78,6 +113,7 @@ public final class Lookups {
         mayBeMissing |= !isGiven || !flow.trust.isFixed(key);
         isComplete &= isGiven;
         isAllSeen = false;
+        unread.add(map);
       }
     }
   }
