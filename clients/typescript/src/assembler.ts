@@ -1,4 +1,4 @@
-import { type Decoder, demand, Encoder } from "./codec.js";
+import { Decoder, demand, Encoder, toHex } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint, decodeVotes } from "./committee.js";
 import { platform } from "./platform.js";
 import { type ReceiptForm, SHORT_VERSION, VERSION } from "./proofs.js";
@@ -7,9 +7,12 @@ const CHAIN_MAX = 16;
 const BUSY_PER_SECOND = 1_500;
 const BUSY_TURN_MS = 150;
 
+/** A checkpoint and its bytes. */
+export type Link = readonly [Checkpoint, Uint8Array];
+
 /** What receipts that were certified together share. It is not yet verified. */
 export interface Certificate {
-  readonly chain: readonly (readonly [Checkpoint, Uint8Array])[];
+  readonly chain: readonly Link[];
   readonly votes: Uint8Array;
   readonly finality?: { readonly cut: Uint8Array; readonly votes: Uint8Array };
 }
@@ -39,8 +42,41 @@ export class Chains {
 
   constructor(private readonly committee: Committee) {}
 
-  add({ certificate }: Claim): void {
+  add({ certificate }: Pick<Claim, "certificate">): void {
     this.#byParent.set(certificate.chain[0]?.[0].parent ?? "", certificate);
+  }
+
+  /**
+   * Fetches the checkpoints between claims that lie near each other but have different voters, so
+   * that one pairing serves them all. On a large committee nearly every cut has its own voters.
+   *
+   * @param fetch gives a checkpoint and its bytes, unverified. If it fails, the gaps that are left stay
+   */
+  async bridge(claims: readonly Claim[], fetch: (height: number) => Promise<Link>): Promise<void> {
+    const all = claims
+      .map(({ certificate }) => certificate)
+      .sort((a, b) => firstOf(a) - firstOf(b));
+    const gaps = all.flatMap((above, i) => {
+      const below = all[i - 1];
+      if (below === undefined || votersOf(below) === votersOf(above)) return [];
+      const from = firstOf(below) + below.chain.length;
+      const heights = Array.from(
+        { length: Math.min(firstOf(above) - from, CHAIN_MAX) },
+        (_, at) => from + at,
+      );
+      const isNear =
+        Math.floor(firstOf(below) / CHAIN_MAX) === Math.floor(firstOf(above) / CHAIN_MAX);
+      return isNear && heights.length > 0 ? [{ above, heights }] : [];
+    });
+    while (gaps.length > 0) {
+      let count = 0;
+      const end = gaps.findIndex(({ heights }) => (count += heights.length) > CHAIN_MAX);
+      const round = gaps.splice(0, end < 0 ? gaps.length : end).map(async ({ above, heights }) => {
+        const chain = [...(await Promise.all(heights.map(fetch))), ...above.chain];
+        this.add({ certificate: { ...above, chain } });
+      });
+      if ((await Promise.allSettled(round)).some(({ status }) => status === "rejected")) return;
+    }
   }
 
   /** See {@link Committee.verifyAhead}. */
@@ -97,6 +133,14 @@ export class ProofAssembler {
     this.#perSecond = this.#perSecond * Math.exp(-sinceMs / 1000) + (this.#turn?.claims ?? 0);
     this.#turn = undefined;
   }
+}
+
+function firstOf({ chain }: Certificate): number {
+  return chain[0]?.[0].height ?? 0;
+}
+
+function votersOf({ votes }: Certificate): string {
+  return toHex(Decoder.whole(votes, decodeVotes).voterBits);
 }
 
 /**

@@ -1,4 +1,4 @@
-import { Chains, type Claim, decodeCertificate } from "./assembler.js";
+import { Chains, type Claim, decodeCertificate, type Link } from "./assembler.js";
 import { Decoder, demand, type Hash, hashOf } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
 import { isAbout, type News, pathOf, type Subject } from "./events.js";
@@ -16,6 +16,8 @@ const REQUESTS_AT_ONCE = 8;
 /** So many of a page are verified one by one, which shows most lies before they have cost much. */
 const FIRST_ITEMS = 2;
 const COUNTING_MS_MAX = 3_000;
+/** Pairings for a whole page take longer than this. */
+const BRIDGING_MS_MAX = 2_000;
 
 /** Receipts about a purse or a name, newest first. */
 export interface History {
@@ -115,7 +117,11 @@ export class Pages {
       for (const claim of claims) chains.add(claim);
       const seen = new Set<Hash>();
       for (const claim of claims) {
-        if (items.length === FIRST_ITEMS) await chains.verifyAhead(claims, this.signal);
+        if (items.length === FIRST_ITEMS) {
+          const signal = AbortSignal.any([this.signal, AbortSignal.timeout(BRIDGING_MS_MAX)]);
+          await chains.bridge(claims.slice(FIRST_ITEMS), (height) => this.#link(height, signal));
+          await chains.verifyAhead(claims, this.signal);
+        }
         // Each may cost a pairing, and payments share this thread.
         const item = await inTurn(() => this.#verified(claim, chains, seen));
         check?.(item);
@@ -125,6 +131,13 @@ export class Pages {
     const rest = { cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
     demand(page.isAtEnd, "bytes follow the end");
     return { items, ...rest };
+  }
+
+  /** Unverified. */
+  async #link(height: number, signal: AbortSignal): Promise<Link> {
+    const chain = new Decoder(await this.peer.fetch({ path: `/v1/checkpoints/${height}` }, signal));
+    demand(chain.nat() > 0, "the proof has no checkpoint");
+    return chain.withBytes(decodeCheckpoint);
   }
 
   #verified(shown: Shown, chains: Chains, seen: Set<Hash>): Item {

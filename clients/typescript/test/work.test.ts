@@ -76,14 +76,25 @@ function pageOf(
   {
     stride = 1,
     spoil,
-  }: { stride?: number; spoil?: (votes: Uint8Array, height: number) => void } = {},
+    between,
+  }: {
+    stride?: number;
+    spoil?: (votes: Uint8Array, height: number) => void;
+    /** Gets the checkpoints that a stride passes over. */
+    between?: Map<number, Uint8Array>;
+  } = {},
 ): Uint8Array {
   const out = new Encoder().u8(1).nat(cuts);
   for (let [height, parent] = [1, ZERO]; height <= cuts * stride; height += stride) {
     const receipt = receiptAt(height);
     const root = Encoder.tagged("R").raw(receipt).digest();
-    const head = new Encoder().u8(1).nat(height).hash(parent).hash(ZERO).nat(1).hash(ZERO);
-    const checkpoint = head.hash(root).nat(height).hash(ZERO).raw(new Uint8Array(4)).toBytes();
+    const next = (at: number) => {
+      const head = new Encoder().u8(1).nat(at).hash(parent).hash(ZERO).nat(1).hash(ZERO);
+      const bytes = head.hash(root).nat(at).hash(ZERO).raw(new Uint8Array(4)).toBytes();
+      parent = hashOfCheckpoint(bytes);
+      return bytes;
+    };
+    const checkpoint = next(height);
     out.text(`${height}.0`).u8(1).raw(receipt).nat(0).nat(1).raw(checkpoint);
     const votes = votesFor(
       height,
@@ -92,7 +103,10 @@ function pageOf(
     );
     spoil?.(votes, height);
     out.raw(votes);
-    parent = stride === 1 ? hashOfCheckpoint(checkpoint) : ZERO;
+    for (let at = height + 1; at < height + stride; at++) {
+      const passed = next(at);
+      between?.set(at, passed);
+    }
   }
   return out
     .text(`${cuts * stride}`)
@@ -157,16 +171,49 @@ test("two validators' pages of 50 scattered cuts take four pairings, and each pr
   for (const { receipt } of items) assert.equal(verifyReceipt(receipt.proof, stranger).id, ZERO);
 });
 
-const todo = "journal/bugs/starved-typescript-streams-lag.md";
-test("so does a page in which each cut has other voters", { todo }, async () => {
+test("a page in which each cut has other voters takes a pairing for 16 cuts", async () => {
   const seats = [...Array(64).keys()];
   const validators = seats.map((seat) => ({
     api: "",
     region: "",
     voteKey: G2.Point.BASE.multiply(BigInt(seat + 1)).toBytes(),
   }));
-  const page = pageOf(50, (height) => seats.toSpliced(height % 64, 1), undefined, { stride: 3 });
-  assert.equal(await pairingsIn(() => read(page, new Committee({ ...network, validators }))), 4);
+  const between = new Map<number, Uint8Array>();
+  const voters = (height: number) => seats.toSpliced(height % 64, 1);
+  const page = pageOf(50, voters, undefined, { stride: 3, between });
+  const readWith = (checkpointAt: (height: number) => Uint8Array | undefined) => {
+    const peer = new Peer(at(validators, 0));
+    peer.fetch = ({ path }) => {
+      const [, height] = /checkpoints\/(\d+)/.exec(path) ?? [];
+      const checkpoint = height && checkpointAt(Number(height));
+      if (checkpoint === undefined && height) return Promise.reject(new ApiError("pruned", "gone"));
+      return Promise.resolve(checkpoint ? Uint8Array.of(1, ...checkpoint) : page);
+    };
+    const [committee, { signal }] = [
+      new Committee({ ...network, validators }),
+      new AbortController(),
+    ];
+    return new Pages(PURSE, committee, peer, signal, (work) => work()).placed(
+      new Leg("0", true),
+      200,
+      0,
+    );
+  };
+
+  let items: readonly News[] = [];
+  const pairings = await pairingsIn(
+    async () => ({ items } = await readWith((it) => between.get(it))),
+  );
+  // The first two receipts, one for each stretch, and the sum of the signatures.
+  assert.deepEqual([items.length, pairings], [50, 2 + 10 + 1]);
+  const stranger = new Committee({ ...network, validators });
+  for (const { receipt } of items) assert.equal(verifyReceipt(receipt.proof, stranger).id, ZERO);
+
+  await assert.rejects(
+    readWith((it) => between.get(it === 9 ? 8 : it)),
+    /not a chain/,
+  );
+  assert.equal((await readWith((it) => (it < 130 ? between.get(it) : undefined))).items.length, 50);
 });
 
 test("false votes do not pass among true ones, even if they cancel out", async () => {
