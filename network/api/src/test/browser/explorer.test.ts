@@ -322,26 +322,37 @@ visit("a limited key's payment names that key, and its refusal the allowance", a
   assert.doesNotMatch(why, /nearly full/);
 });
 
-visit("an owner that has replaced its own key is marked", async (page) => {
-  const [first, ann, bob, next] = [133, 134, 135, 136].map((it) => SigningKey.development(it));
-  assert.ok(first && ann && bob && next);
-  const [firm, anns] = [Account.first(first), Account.first(ann)];
-  await net.submit(replaceOwners(net.network, firm, firm.withOwners([ann, bob])));
-  await net.submit(replaceOwners(net.network, anns, anns.withOwners([next])));
-  await search(page, formatAddress(firm.address));
-  const marked = cardOf(page, "Owners").getByRole("row", { name: "Replaced" });
-  await marked.getByText(formatPublicKey(ann.publicKey)).waitFor();
-  assert.equal(await marked.count(), 1);
-});
+visit(
+  "the owners who signed are named, and one that has replaced its own key is marked",
+  async (page) => {
+    const [first, ann, bob, next] = [133, 134, 135, 136].map((it) => SigningKey.development(it));
+    assert.ok(first && ann && bob && next);
+    const [firm, anns] = [Account.first(first), Account.first(ann)];
+    await net.submit(replaceOwners(net.network, firm, firm.withOwners([ann, bob], 2)));
+    const two = firm.withOwners([ann, bob], 2);
+    const order = { to: formatAddress(publisher), amount: 1n, reference: "A" };
+    const signers = [new Account(two.owners, [ann, bob])] as const;
+    await search(page, (await net.submit(payment(net.network, { ...order, signers }))).id);
+    for (const { publicKey } of [ann, bob])
+      await cardOf(page, "Signed").getByText(formatPublicKey(publicKey)).waitFor();
+
+    await net.submit(replaceOwners(net.network, anns, anns.withOwners([next])));
+    await search(page, formatAddress(firm.address));
+    const marked = cardOf(page, "Owners").getByRole("row", { name: "Replaced" });
+    await marked.getByText(formatPublicKey(ann.publicKey)).waitFor();
+    assert.equal(await marked.count(), 1);
+  },
+);
 
 visit("values are shown by their types, also while programs are not served", async (page) => {
-  const source = `param big: Wide, money: Asset, pair: (Address, Bytes<32>, List<Wide, 2>)
+  const source = `param sum: Nat, big: Wide, money: Asset, pair: (Address, Bytes<32>, List<Wide, 2>)
     purse wallet
     atomic { emit(wallet, 1) }`;
   net.write("typed.rho", source);
   const [to, zeros] = [formatAddress(publisher), "00".repeat(32)];
   const printed = await net.run(
     ...["deploy", "typed.rho", "--json", "--arg=big=10000000000000000000", "--arg=money=token"],
+    "--arg=sum=2500000000000",
     `--arg=pair=(${to}, "${zeros}".hexToBytes(), [-10000000000000000000])`,
   );
   const { id, height } = JSON.parse(printed) as { id: string; height: number };
@@ -350,6 +361,7 @@ visit("values are shown by their types, also while programs are not served", asy
   await page.route("**/v1/programs/*", (route) => route.fulfill({ status: 503, json }));
   await search(page, id);
   for (const name of [
+    "Argument sum 2500000000000",
     "Argument big 10000000000000000000",
     "Argument money tokens",
     `Argument pair (${to}, "${zeros}".hexToBytes(), [-10000000000000000000])`,
@@ -389,6 +401,10 @@ visit("a service's page names its enumerations and its columns", async (page) =>
   const text = await cardOf(page, "Service").innerText();
   assert.match(text, /state\s+State\s+The ledger has String<\d+>/);
   assert.match(text, /passes\s+Nat -> \(holder: Address, last: State\)/);
+  assert.match(
+    await page.locator("main").innerText(),
+    /rows are not shown here. Run tollgate state/,
+  );
   assert.match(text, /set\s+\(next: State\)/);
   assert.match(text, /Enumeration\s+State\s+{Open, Shut}/);
 });
@@ -515,6 +531,8 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: 900 });
     await page.waitForFunction((width) => innerWidth === width, width);
+    const label = () => document.querySelector(".plot text")?.getBoundingClientRect().height ?? 0;
+    assert.ok((await page.evaluate(label)) >= 9, "a chart's labels can be read");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
   }
 });
@@ -735,6 +753,9 @@ visit("a sold lot cannot be listed again, so its name keeps its own ending", asy
   await first.close();
   const second = await openLot("again", BigInt(Date.now() + 3_000));
   assert.notEqual(second.status, "executed");
+  await search(page, second.id);
+  await page.getByText("label-taken").first().waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /line 0/);
   await search(page, `${formatAddress(publisher)}/bid/again`);
   await cardOf(page, "Interface").getByTitle(first.id).waitFor();
   await cardOf(page, "Output").getByText('("sold", "again"').waitFor();
@@ -798,6 +819,11 @@ visit("a validator that is away or starting says nothing of the others", async (
   await page.route("**/v1/status*", (route) => route.fulfill({ json: { ...json, regions } }));
   await page.getByText("· starting").waitFor();
   assert.doesNotMatch((await page.locator(".banner").textContent()) ?? "", /stalled/);
+
+  // In a stall's first seconds it is still ready, and cannot tell whose fault that is.
+  const alone = { ...json, phase: "ready", ready: true, regions };
+  await page.route("**/v1/status*", (route) => route.fulfill({ json: alone }));
+  await page.getByText("is cut off or behind, or the network has just stopped").waitFor();
 });
 
 visit("a service's page shows its members, its cells, and who can replace it", async (page) => {
@@ -865,7 +891,17 @@ visit("an asset or a pinned service is found by its name", async (page) => {
 });
 
 visit("an asset's amounts are whole on a phone", async (page) => {
-  const { holder, id } = await openVault("hoard");
+  const { holder, id, money } = await openVault("hoard");
+  await page.setViewportSize({ width: 320, height: 800 });
+  await search(page, money);
+  const brokenGroups = (supply: Element) =>
+    [...supply.childNodes].filter((group) => {
+      const range = new Range();
+      range.selectNodeContents(group);
+      return range.getClientRects().length > 1;
+    }).length;
+  const supply = cardOf(page, "Issue").locator("dd", { hasText: "1,152,921" });
+  assert.equal(await supply.evaluate(brokenGroups), 0);
   await page.setViewportSize({ width: 390, height: 800 });
   for (const [query, title] of [
     [holder, "Assets"],
@@ -920,6 +956,10 @@ visit("an upgrade's event names its service", async (page) => {
   await search(page, (await upgradeMeter(6)).upgrade);
   await cardOf(page, "Bound and charge").waitFor();
   await cardOf(page, "Events").getByRole("link", { name: "meter" }).first().waitFor();
+  await cardOf(page, "Signed")
+    .getByText(/^[\d,]+ bytes$/)
+    .waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /[\da-f]{300}/);
 });
 
 visit("a service's id shows its whole terms and its upgrades, to its end", async (page) => {

@@ -83,7 +83,20 @@ export function card(title, ...children) {
 /** @param {Record<string, Child>} entries those with no value are left out */
 export function facts(entries) {
   const shown = Object.entries(entries).filter(([, value]) => value);
-  return el("dl", ...shown.flatMap(([name, value]) => [el("dt", name), el("dd", value)]));
+  return el(
+    "dl",
+    ...shown.flatMap(([name, value]) => [el("dt", name), el("dd", ...inGroups(value))]),
+  );
+}
+
+/**
+ * A long number wraps only after a comma.
+ * @param {Child} value
+ */
+function inGroups(value) {
+  return typeof value === "string" && /^[\d,]+$/.test(value)
+    ? value.split(/(?<=,)/).flatMap((group) => [group, el("wbr")])
+    : [value];
 }
 
 /**

@@ -46,8 +46,13 @@ export function warning(status, before) {
   }
   // One that has just started has neither links nor news, which says nothing of the others.
   const isStuck = phase === "stale" && before?.phase === "stale" && before.height === height;
-  if (!isStuck && (spare < 0 || !isCurrent))
-    return banner("faulted", `This ${kind} is not keeping up with the network. ${down}${since}`);
+  if (!isStuck && (spare < 0 || !isCurrent)) {
+    const what =
+      isCurrent || phase === "stale"
+        ? "is cut off or behind, or the network has just stopped"
+        : "is not keeping up with the network";
+    return banner("faulted", `This ${kind} ${what}. ${down}${since}`);
+  }
   if (spare < 0)
     return banner(
       "refused",

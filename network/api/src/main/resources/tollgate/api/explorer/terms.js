@@ -68,11 +68,17 @@ function written(value, type) {
   return int ?? `\`${(uri ?? "").replace(/[`\\]/g, "\\$&")}\``;
 }
 
+/** Longer bytes, such as an upgrade's code, are shown on request. */
+const UNFOLDED_BYTES_MAX = 128;
+
 /** @param {unknown} value */
 export function shown(value, type = PLAIN) {
   const id = type === "Asset" && /** @type {Tagged} */ (value).bytes;
   if (id) return assetLink(id);
   const text = written(value, type);
+  const digits = /^"([\da-f]*)"\.hexToBytes\(\)$/.exec(text)?.[1]?.length ?? 0;
+  if (digits > 2 * UNFOLDED_BYTES_MAX)
+    return el("details", el("summary", `${count(digits / 2)} bytes`), el("code", text));
   // No type says that a number is a time, so one from 2001 to 2286 is shown both ways.
   return /^\d{13}$/.test(text) && [PLAIN, "Int"].includes(type)
     ? el("span", el("code", text), el("span.note", ` as a time, ${utc(Number(text))}`))
