@@ -31,4 +31,18 @@ So a call to a known contract costs one look in a map. `tollgate load` calls onl
 | Record only pins | `bindings` and `build` work offline, and one file serves every lot of an auction |
 | **Record code and pins, as `reviewed`** | Chosen. `build` and `bindings` record each program that passes, with the arguments, labels and imported code for which it does. `name --json` records a running name and all that it reaches, with their upgrades, and its posted code too |
 
-**Cost.** A TypeScript program that calls a contract of which it has neither bindings nor a built file needs `relyOn`. So does every caller of an upgraded service, since an upgrade's bytes depend on the code before it. With a notice, that can be done ahead.
+## Calls that bring no money
+
+**Problem.** The review stopped every call, so a library could not even withdraw from a flawed service, and a TypeScript program of 0.8.0 could not vote or add a row. We went through what the review breaks, and asked of each whether its user gains.
+
+| A program of 0.8.0 that | Gains | So |
+|---|---|---|
+| Calls one service and draws nothing | Nothing: the service already holds all that the call can move | The service's own review is waived. What it imports is still reviewed, since it can pay those |
+| Pays through `client.method` or `client.published` | It may be paying a flawed contract, and cannot tell | Needs `relyOn` |
+| Pays through its old bindings | Those of 0.6.0 and 0.7.0 look the same, and vouch for code with flaws that were found later | Needs new bindings |
+| Pays a service that was upgraded since | No one has reviewed that code | Needs `relyOn` |
+| Saves a deployment and restarts | Nothing | [The text carries the review](bugs/saved-text-skips-the-built-against-check.md) |
+
+The command still refuses such a call, as 0.8.0 did. Someone reads its answer, and a call with no money can still be unwise: an early end can [drop an old timer](bugs/early-end-drops-a-stored-timer.md).
+
+**Cost.** A TypeScript program that pays a contract of which it has neither bindings nor a built file needs `relyOn`. So does every caller of an upgraded service, since an upgrade's bytes depend on the code before it. With a notice, that can be done ahead.

@@ -43,4 +43,4 @@ We made such a purse with release 0.7.0, paid in 500,000, and upgraded the netwo
 ## New money
 
 The command refuses to pay such a purse that is named by its file, if a validator still has its program ([`AuditTest.nothingIsPaidIntoAnOldPurseThatTakesAnyPins`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java)).
-An address is a hash, and shows nothing of its purse, so no tool can guard a payment to a `tg1…`. The libraries turn a `Purse` into its address offline, with only the program's hash, and do not guard it either.
+An address is a hash, and shows nothing of its purse, so no tool can guard a payment to a `tg1…`. The libraries work offline, so they take a bound `Purse` as a payee only with its program, which must have no import: `Draft.address(purse, program)` and `Purse.parse(text, program)` (the same test, and [`signing.test.ts`](../../clients/typescript/test/signing.test.ts)). That costs the payer of a sound bound purse one argument, since its file does not say which release made it.

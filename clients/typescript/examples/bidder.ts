@@ -37,6 +37,8 @@ async function bid(lot: string, amount: bigint): Promise<Receipt> {
     if (fate.kind === "final") return fate.receipt;
     if (fate.kind === "invalid") throw fate.problem;
     if (fate.kind === "expired") return bid(lot, amount);
+    // The auction has no review, and trying again will not give it one.
+    if (fate.problem.reason === "unchecked-code") throw fate.problem;
     // It may have run, so only the same deployment is safe to send.
     console.error(`no receipt yet: ${fate.problem.message}`);
   }

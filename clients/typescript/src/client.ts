@@ -201,8 +201,8 @@ export class Client {
   }
 
   /**
-   * Sends the same bytes to validators until their fate is known. It never throws. Nothing is sent
-   * that can reach a contract with no review: see {@link relyOn}. Unless it has run already, its
+   * Sends the same bytes to validators until their fate is known. It never throws. No money is sent
+   * that can reach a contract with no review: see {@link relyOn}. Unless it has a receipt already, its
    * fate is then unknown, and the problem's reason is `unchecked-code`.
    */
   submit(deployment: Deployment): Promise<Fate> {
@@ -214,7 +214,7 @@ export class Client {
 
   #submit(deployment: Deployment): Promise<Fate> {
     return deployment.mayHaveTwin
-      ? this.#twins.fateOf(deployment).then((fate) => fate ?? this.#deliver(deployment))
+      ? this.#twins.around(deployment, () => this.#deliver(deployment))
       : this.#deliver(deployment);
   }
 
@@ -483,8 +483,9 @@ export class Client {
    */
   async service<B extends Bindings>(bindings: B, name: Name, minHeight = 0): Promise<Service<B>> {
     const offer = await this.#agreedOf(name, minHeight, readOffer);
-    if (bindings.reviewed) this.#reviews.add(Json.parse(JSON.stringify(bindings.reviewed)));
-    return bind(this, bindings, pinned(name, offer.pin), offer);
+    const reviewed = bindings.reviewed && Json.parse(JSON.stringify(bindings.reviewed));
+    this.#reviews.add(reviewed);
+    return bind(this, bindings, pinned(name, offer.pin), offer, reviewed);
   }
 
   /**

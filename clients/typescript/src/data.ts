@@ -22,7 +22,7 @@ export type Data =
 
 /** An address as an argument: a `tg1…`, or a purse's. Hexadecimal is refused, as a slip may be. */
 export function address(payee: string | Purse): Data {
-  return hex.decode(typeof payee === "string" ? parseAddress(payee) : payee.address);
+  return hex.decode(typeof payee === "string" ? parseAddress(payee) : payee.payee());
 }
 
 const KINDS = [

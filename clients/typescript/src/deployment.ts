@@ -9,9 +9,10 @@ import {
   keysOf,
   signersBehind,
 } from "./clauses.js";
-import { Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
 import { ENVELOPE_BYTES_MAX } from "./credential.js";
 import { type Data, decodeArguments } from "./data.js";
+import { readHeader, SERVICE_VERSION } from "./header.js";
 import { Json } from "./json.js";
 import {
   type PublicKey,
@@ -82,10 +83,12 @@ export const SPONSORED_TOKENS = 10_000n;
 /** Anyone may have written one that was received. It is vouched for once its program is checked. */
 type Origin = "own" | "repeatable" | "received" | "vouched for";
 
-/** On what grounds it may be sent to the contracts that it imports. Its bytes do not say. */
+/** On what grounds it may be sent to the contracts that it imports. Its text says, but not its bytes. */
 export interface Trust {
-  /** As its program's built file has it. */
+  /** As its program's built file has it, or its service's bindings. */
   readonly reviewed?: Json;
+  /** The same from a text, which anyone may have written. It counts for this deployment alone. */
+  readonly claimed?: Json;
   readonly allowFaults?: boolean;
 }
 
@@ -150,17 +153,28 @@ export class Deployment {
 
   /** Reads the text of a file from `tollgate deploy --out` or {@link toText}, and checks its signatures. */
   static parse(text: string): Deployment {
-    const read = Deployment.fromBytes(Json.parseFile(text, FORMAT).get("deployment").base64());
+    const json = Json.parseFile(text, FORMAT);
+    const read = Deployment.fromBytes(json.get("deployment").base64());
     for (const [index, key] of keysOf(read.intent).entries()) {
       const signature = read.signatures[index];
       if (signature !== undefined) read.#demandSignature(key, signature);
     }
-    return read;
+    const claimed = json.find("reviewed");
+    // Damage is told here, since a submission never throws.
+    for (const code of claimed?.find("against")?.list() ?? []) code.hash();
+    const trust = { claimed, allowFaults: json.find("allowFaults")?.bool() };
+    return new Deployment(read.intent, read.signatures, read.program, read.id, "received", trust);
   }
 
   /** The text of a file for `tollgate sign` and `tollgate submit`. */
   toText(): string {
-    const json = { format: FORMAT, version: VERSION, deployment: base64.encode(this.toBytes()) };
+    const { reviewed, claimed, allowFaults } = this.trust;
+    const json = {
+      format: FORMAT,
+      version: VERSION,
+      deployment: base64.encode(this.toBytes()),
+      ...(this.intent.imports.length > 0 && { reviewed: reviewed ?? claimed, allowFaults }),
+    };
     return `${JSON.stringify(json, null, 2)}\n`;
   }
 
@@ -178,9 +192,25 @@ export class Deployment {
     return decodeArguments(this.intent.arguments);
   }
 
-  /** Whether it may have been built before, and signed by other keys. Its bytes do not say so. */
+  /** False only if it was built here with a random nonce, so that no one else has built it. */
   get mayHaveTwin(): boolean {
+    return this.origin !== "own";
+  }
+
+  /** Whether it was built here with a chosen nonce, and so perhaps before. Its bytes do not say so. */
+  get isRepeatable(): boolean {
     return this.origin === "repeatable";
+  }
+
+  /**
+   * Whether it only calls one service, and draws nothing. Whatever it can move, that service holds
+   * already, so to withhold it would only lock the caller's money in.
+   */
+  get bringsNoMoney(): boolean {
+    if (this.program[0] !== SERVICE_VERSION || hashOf(this.program) !== this.intent.program)
+      return false;
+    const { imports, publishes, draws } = readHeader(this.program);
+    return imports.length === 1 && !publishes && draws.length === 0;
   }
 
   get #isOwn(): boolean {
@@ -366,9 +396,15 @@ export class Deployment {
       this.program,
       this.id,
       this.origin,
-      this.trust,
+      // Whoever has all the signatures could send it anyway, but a text waives nothing for a later signer.
+      this.origin === "received" ? restrictionIn(this.trust) : this.trust,
     );
   }
+}
+
+function restrictionIn({ claimed }: Trust): Trust {
+  const against = claimed?.find("against");
+  return against ? { claimed: Json.parse(JSON.stringify({ code: [], running: [], against })) } : {};
 }
 
 function decodeSignature(from: Decoder): Uint8Array | undefined {

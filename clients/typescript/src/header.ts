@@ -16,6 +16,7 @@ export interface Header {
   readonly parameters: readonly { readonly name: string; readonly sort: number }[];
   readonly purses: readonly string[];
   readonly imports: readonly string[];
+  readonly publishes: boolean;
   /** For each draw, the index of its purse. */
   readonly draws: readonly number[];
 }
@@ -34,10 +35,16 @@ export function headerFrom(from: Decoder, version: number): Header {
   const parameters = from.list(() => ({ name: from.text(), sort: from.u8() }));
   const purses = from.list(() => from.text());
   const imports = from.list(() => typed(from.text()));
-  from.list(() => typed({ label: from.text(), suffix: from.nat() }));
+  const publications = from.list(() => typed({ label: from.text(), suffix: from.nat() }));
   from.list(() => typed({ openName: decodeData(from) }));
   if (version > 1) from.list(() => skipFormula(from, 1));
-  return { parameters, purses, imports, draws: from.list(readDraw) };
+  return {
+    parameters,
+    purses,
+    imports,
+    publishes: publications.length > 0,
+    draws: from.list(readDraw),
+  };
 }
 
 function readDraw(from: Decoder): number {

@@ -12,7 +12,7 @@ export {
 export { Account, type Control, verifyOwners } from "./account.js";
 export type { KeyLimits, LimitedKey } from "./limits.js";
 export type { Guardians, OwnerKey, Owners } from "./owners.js";
-export { finishRecovery, replaceOwners } from "./replace-owners.js";
+export { changeProgram, finishRecovery, replaceOwners } from "./replace-owners.js";
 export type { Bindings } from "./bindings.js";
 export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";
@@ -64,7 +64,13 @@ export {
   type Receipt,
   type Refusal,
 } from "./receipt.js";
-export { type Payment, payment, type Reference, referencesOf } from "./references.js";
+export {
+  type Payment,
+  payment,
+  paymentProgram,
+  type Reference,
+  referencesOf,
+} from "./references.js";
 export type { Input, Output } from "./shapes.js";
 export {
   type Address,

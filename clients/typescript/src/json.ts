@@ -26,6 +26,10 @@ export class Json {
     return json;
   }
 
+  toJSON(): unknown {
+    return this.value;
+  }
+
   get(key: string): Json {
     demand(typeof this.value === "object" && this.value !== null, `${this.path} is not an object`);
     return new Json((this.value as Record<string, unknown>)[key], `${this.path}.${key}`);

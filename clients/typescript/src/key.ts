@@ -15,6 +15,8 @@ export type PublicKey = Hash;
 
 export const SIGNATURE_BYTES = 64;
 const SEED_BYTES = 32;
+/** As long as a deployment's statement, which is a hash and so never this. */
+const TEST = "tollgate: a test of a new signer";
 
 /** A key that may be kept elsewhere, such as in WebCrypto or in hardware. */
 export interface Signer {
@@ -65,19 +67,29 @@ export class SigningKey implements Signer {
 }
 
 /**
- * A P-256 key that WebCrypto or a key service keeps. It needs rules 8.
+ * A P-256 key that WebCrypto or a key service keeps. It needs rules 8. Await it: the key is asked to
+ * sign once, so that nothing is paid to one whose signatures validators would refuse. If it is used
+ * at once, as release 0.8.0 allowed, such a key ends the program with an unhandled rejection.
  *
  * @param publicKey an uncompressed point, alone or at the end of its DER
  * @param sign gives ECDSA with SHA-256, in 64 bytes or in DER
  */
-export function p256Signer(publicKey: Uint8Array, sign: Signer["sign"]): Signer {
+export function p256Signer(publicKey: Uint8Array, sign: Signer["sign"]): Promise<Signer> & Signer {
   const point = p256.Point.fromBytes(publicKey.slice(-1 - POINT_BYTES))
     .toBytes(false)
     .slice(1);
-  return {
+  const signer = {
     publicKey: nameOf(point),
-    sign: async (message) => envelopeOf(point, await sign(message)),
+    sign: async (message: Uint8Array) => envelopeOf(point, await sign(message)),
   };
+  const tested = signer.sign(utf8.decode(TEST)).then((signature) => {
+    demand(
+      userSigned(signer.publicKey, utf8.decode(TEST), signature),
+      "validators would refuse this key's signature: it is another key's, or not ECDSA with SHA-256",
+    );
+    return signer;
+  });
+  return Object.assign(tested, signer);
 }
 
 /** Whether a deployment's signature holds, by a key of any kind. */

@@ -20,11 +20,12 @@ export const ownersWith = (keys: readonly PublicKey[]): Owner[] =>
 interface SoleSpender {
   readonly hash: Hash;
   readonly imports: readonly string[];
+  readonly isUnseen?: true;
 }
 
 /** A purse that is read exists already, and must stay open to its owners whatever it is bound to. */
 const asStored = (hash?: Hash): SoleSpender | undefined =>
-  hash === undefined ? undefined : { hash, imports: [] };
+  hash === undefined ? undefined : { hash, imports: [], isUnseen: true };
 
 /** Who may spend at an address: any `threshold` of the keys. The address is the hash of this. */
 export class Purse {
@@ -32,6 +33,7 @@ export class Purse {
   readonly address: Hash;
   /** The only program that may spend it, if there is one. */
   readonly program: Hash | undefined;
+  readonly #isProgramUnseen: boolean;
 
   /** @param only the only `Program` that may spend it. Each deployment chooses the imports, so it may have none */
   constructor(
@@ -49,6 +51,7 @@ export class Purse {
       "a purse cannot be bound to a program that has an import, since whoever spends it could put their own code in the import's place. Keep the tokens in a service whose method checks the caller and pays. To spend such a purse that an earlier release made, give its file",
     );
     this.program = only?.hash;
+    this.#isProgramUnseen = only?.isUnseen ?? false;
     this.keys = keys
       .map((key) => (typeof key === "string" ? parsePublicKey(key) : toPublicKey(key.publicKey)))
       .sort();
@@ -65,9 +68,15 @@ export class Purse {
     return new Purse(1, [owner]);
   }
 
-  /** Reads the text of a file from `tollgate purse new`. */
-  static parse(text: string): Purse {
+  /**
+   * Reads the text of a file from `tollgate purse new`.
+   *
+   * @param only the `Program` that it is bound to, if it is to be paid
+   */
+  static parse(text: string, only?: SoleSpender): Purse {
     const json = Json.parseFile(text, "tollgate-purse");
+    const program = json.find("program")?.hash();
+    demand(only === undefined || only.hash === program, "the purse is not bound to that program");
     const purse = new Purse(
       json.get("threshold").nat(),
       ownersWith(
@@ -77,7 +86,7 @@ export class Purse {
           .map((key) => key.text()),
       ),
       json.get("label").text(),
-      asStored(json.find("program")?.hash()),
+      only ?? asStored(program),
     );
     for (const said of [json.get("address"), json.find("payTo")]) {
       demand(!said || purse.address === toAddress(said.text()), "the purse file was changed");
@@ -94,6 +103,15 @@ export class Purse {
 
   encode(out: Encoder, signers: readonly PublicKey[]): Encoder {
     return this.#encodePolicy(out, signers).text(this.label);
+  }
+
+  /** Its address, for a payment. Earlier releases bound purses to programs with imports, which bind no one. */
+  payee(): Hash {
+    demand(
+      !this.#isProgramUnseen,
+      "that purse is bound to a program. If that has an import, the purse's key alone can take all that it holds. Give Purse.parse the Program too, or give the purse's tg1… to pay it unchecked",
+    );
+    return this.address;
   }
 
   allows(signers: readonly PublicKey[], program: Hash): boolean {

@@ -38,12 +38,17 @@ export interface Payment extends Omit<Call, "arguments" | "imports"> {
   readonly reference: string;
 }
 
+/** The program of every {@link payment}, for a co-signer's `checked`. */
+export function paymentProgram(): Program {
+  return Program.ofBlock(base64.decode(PAYMENT));
+}
+
 /** A transfer with a reference, signed with the keys at hand. */
 export function payment(network: Domain, order: Payment): Deployment {
   const { to, amount, asset = TOKEN, reference, ...call } = order;
   demand(fits(reference), `a reference has 1 to ${TEXT_BYTES_MAX} bytes of UTF-8`);
   const values = { to: address(to), amount, money: hex.decode(checkHash(asset)), reference };
-  return Program.ofBlock(base64.decode(PAYMENT)).call(network, { ...call, arguments: values });
+  return paymentProgram().call(network, { ...call, arguments: values });
 }
 
 /** Any code can emit a reference, so this keeps only those that have payments to match. */

@@ -11,6 +11,11 @@ import { type Call, Program, signedAtHand } from "./program.js";
 const EMPTY_BLOCK =
   "03000105706179657200000000000000000000000000000009000002000b001100000f00000000";
 
+/** For a co-signer's `checked`. It does nothing, so look at the intent's `change`. */
+export function changeProgram(): Program {
+  return Program.ofBlock(hex.decode(EMPTY_BLOCK));
+}
+
 type Change = Omit<Call, "signers" | "arguments" | "imports">;
 
 /**
@@ -41,7 +46,7 @@ export function finishRecovery(network: Domain, next: Account, call: Change = {}
 
 function change(network: Domain, account: Account, next: Account, call: Change): Deployment {
   const bytes = hex.decode(EMPTY_BLOCK);
-  const { intent } = Program.ofBlock(bytes).call(network, { ...call, signers: [account] });
+  const { intent } = changeProgram().call(network, { ...call, signers: [account] });
   const seats = seatsClause([...(intent.seats ?? []), ...next.seatsOf(newcomersOf(next.owners))]);
   return signedAtHand(
     Deployment.unsigned({ ...intent, change: next.owners, ...seats }, bytes),

@@ -23,6 +23,8 @@ export interface Standing {
   readonly terms: Terms;
   /** A service's upgrade replaces its code, where a plain one leaves the first version running. */
   readonly code: Hash;
+  /** Of that code. */
+  readonly importCount: number;
   /** For a service that can be upgraded. */
   readonly noticeMs: number | undefined;
   readonly postedDueMs: number | undefined;
@@ -31,9 +33,11 @@ export interface Standing {
 export function readStanding(json: Json): Standing {
   const upgradable = json.find("upgradable");
   const terms = readTerms(json, json.get("deployment").hash());
+  const upgraded = upgradable && json.find("upgradeProgram");
   return {
     terms,
-    code: (upgradable && json.find("upgradeProgram")?.get("hash").hash()) ?? terms.program,
+    code: upgraded?.get("hash").hash() ?? terms.program,
+    importCount: (upgraded ?? json.get("program")).get("imports").list().length,
     noticeMs: upgradable?.get("noticeMs").nat(),
     postedDueMs: upgradable?.find("posted")?.get("dueMs").nat(),
   };
@@ -47,7 +51,7 @@ interface Kept {
   untilMs: number;
   hasPassed: boolean;
   /** Absent if the name has gone. */
-  code?: Hash;
+  found?: Standing;
 }
 
 /** One client's verdicts on the contracts that it calls. Each stands until their code can change. */
@@ -93,21 +97,53 @@ export class Reviews {
   /** Absent if it may be sent. */
   async fateOf(deployment: Deployment): Promise<Fate | undefined> {
     if (await this.#isPast(deployment.intent.untilMs)) return undefined;
+    const problem = await this.#problemOf(deployment).catch(asProblem);
+    if (problem === undefined || (await this.#passesByItsText(deployment, problem)))
+      return undefined;
+    // The pause keeps a loop of retries slow.
+    await sleep(POLL_MS);
+    // A review that got no answer has used up the patience.
+    if (problem.reason !== UNCHECKED) return { kind: "unknown", problem };
+    // A copy may have been sent before, or by another. If that is queued, withholding saves nothing.
+    const receipt = await this.client.receipt(deployment.id).catch(() => undefined);
+    if (receipt === undefined) return { kind: "unknown", problem };
+    return isFinal(receipt) ? { kind: "final", receipt } : undefined;
+  }
+
+  async #problemOf(deployment: Deployment): Promise<ApiError | undefined> {
     const verdicts = await Promise.all(
       deployment.intent.imports.map(async (wanted, i) => {
         const kept = this.#keptOn(wanted);
         const verdict = await kept.verdict;
-        return verdict instanceof ApiError || this.#suits(deployment, i, kept)
-          ? verdict
-          : mismatch(wanted);
+        if (verdict instanceof ApiError)
+          return kept.found && deployment.bringsNoMoney ? this.#beyond(kept, kept.found) : verdict;
+        return this.#suits(deployment, i, kept) ? verdict : mismatch(wanted);
       }),
     );
-    const problem = verdicts.find((it) => it instanceof ApiError);
-    if (problem === undefined) return undefined;
-    // A copy may have been sent before, or by another. The pause keeps a loop of retries slow.
-    await sleep(POLL_MS);
-    const receipt = await this.client.receipt(deployment.id).catch(() => undefined);
-    return receipt && isFinal(receipt) ? { kind: "final", receipt } : { kind: "unknown", problem };
+    return verdicts.find((it) => it instanceof ApiError);
+  }
+
+  /** What stands against a call that brings no money: only what its service can pay in its turn. */
+  async #beyond(kept: Kept, { terms, importCount }: Standing): Promise<Verdict> {
+    const imports = terms.intent?.imports ?? [];
+    // The pins that an upgrade has added are in its code, which this cannot read.
+    if (imports.length !== importCount) return kept.verdict;
+    const verdicts = await Promise.all(imports.map((it) => this.#keptOn(it, true).verdict));
+    return verdicts.find((it) => it instanceof ApiError) ?? 0;
+  }
+
+  async #passesByItsText(deployment: Deployment, { reason }: ApiError): Promise<boolean> {
+    const { claimed } = deployment.trust;
+    if (claimed === undefined || reason !== UNCHECKED) return false;
+    try {
+      const apart = new Reviews(this.client, this.lookUp, this.patienceMs);
+      apart.add(claimed);
+      const against = this.#against.get(deployment.intent.program);
+      if (against) apart.#against.set(deployment.intent.program, against);
+      return (await apart.#problemOf(deployment)) === undefined;
+    } catch {
+      return false;
+    }
   }
 
   /** Past its window a deployment is only being asked after, but this machine's clock may be ahead. */
@@ -118,17 +154,23 @@ export class Reviews {
   }
 
   /** A program whose safety depends on an import's code may go only to what it was built against. */
-  #suits({ intent, trust }: Deployment, index: number, { code }: Kept): boolean {
-    const against = trust.reviewed?.find("against") ?? this.#against.get(intent.program);
-    return against === undefined || code === undefined || against.list()[index]?.hash() === code;
+  #suits({ intent, trust }: Deployment, index: number, { found }: Kept): boolean {
+    const against =
+      trust.reviewed?.find("against") ??
+      this.#against.get(intent.program) ??
+      trust.claimed?.find("against");
+    return (
+      against === undefined || found === undefined || against.list()[index]?.hash() === found.code
+    );
   }
 
-  #keptOn(wanted: Import): Kept {
+  /** @param hasRun whether its pin is known to have run, as those of a running contract have */
+  #keptOn(wanted: Import, hasRun = false): Kept {
     const key = keyOf(wanted);
     const known = this.#kept.get(key);
     if (known && Date.now() <= known.untilMs) return known;
-    const verdict = this.#review(wanted, (code) => (kept.code = code))
-      .catch((thrown: unknown) => ApiError.of(thrown, "a validator"))
+    const verdict = this.#review(wanted, hasRun, (found) => (kept.found = found))
+      .catch(asProblem)
       .then((found) => {
         kept.hasPassed = typeof found === "number";
         kept.untilMs = Math.max(typeof found === "number" ? found : 0, Date.now() + BRIEF_MS);
@@ -140,12 +182,16 @@ export class Reviews {
     return kept;
   }
 
-  async #review(wanted: Import, onCode: (code: Hash) => void): Promise<Verdict> {
+  async #review(
+    wanted: Import,
+    hasRun: boolean,
+    onFound: (found: Standing) => void,
+  ): Promise<Verdict> {
     const askedMs = Date.now();
     let height = 0;
     let found = await this.#ifPublished(wanted, height);
     // It may be on its way, or queued. Once it has run, a name that it lacks has gone.
-    while (found === undefined && height === 0) {
+    while (found === undefined && height === 0 && !hasRun) {
       const receipt = await this.client.receipt(wanted.pin).catch(() => undefined);
       height = receipt && receipt.status !== "running" ? receipt.height : 0;
       if (height === 0 && Date.now() > askedMs + this.patienceMs / 2)
@@ -154,7 +200,7 @@ export class Reviews {
       found = await this.#ifPublished(wanted, height);
     }
     if (found === undefined) return 0;
-    onCode(found.code);
+    onFound(found);
     return this.#judge(wanted, found, askedMs);
   }
 
@@ -192,8 +238,7 @@ export class Reviews {
     for (const [i, wanted] of found.terms.intent?.imports.entries() ?? []) {
       const callee = await this.#ifPublished(wanted, 0);
       if (callee === undefined) continue;
-      const { program, upgrade } = callee.terms;
-      if (upgrade !== undefined || program !== assumed[i]?.get("program").hash())
+      if (callee.code !== assumed[i]?.get("program").hash())
         return refusal(name, "it was reviewed with other code for its imports");
       const verdict: Verdict = await this.#judge(wanted, callee, askedMs);
       if (verdict instanceof ApiError) return verdict;
@@ -211,10 +256,14 @@ export class Reviews {
   }
 }
 
+function asProblem(thrown: unknown): ApiError {
+  return ApiError.of(thrown, "a validator");
+}
+
 function mismatch({ label }: Name): ApiError {
   return new ApiError(
     "not-admitted",
-    `it was not sent, since its safety depends on ${JSON.stringify(label)}, which runs other code than it was built against. Run \`tollgate build\` again with --import and --dir. To send it unchecked, set allowFaults`,
+    `it is withheld, since its safety depends on ${JSON.stringify(label)}, which runs other code than it was built against. Run \`tollgate build\` again with --import and --dir. To send it unchecked, set allowFaults`,
     UNCHECKED,
   );
 }
@@ -248,7 +297,7 @@ function standsUntilMs(now: Standing, reviewed: Json, askedMs: number): number {
 function refusal({ label }: Name, why: string): ApiError {
   return new ApiError(
     "not-admitted",
-    `it was not sent, since it can reach ${JSON.stringify(label)}, and ${why}. Give client.relyOn what \`tollgate name PUBLISHER LABEL --json\` prints, or the contract's built file. To send it unchecked, set allowFaults`,
+    `it is withheld, since it can reach ${JSON.stringify(label)}, and ${why}. Give client.relyOn what \`tollgate name PUBLISHER LABEL --json\` prints, or the contract's built file. To send it unchecked, set allowFaults`,
     UNCHECKED,
   );
 }

@@ -4,7 +4,7 @@ import type { Hash } from "./codec.js";
 import { bareIdOf, type Deployment } from "./deployment.js";
 import { ApiError } from "./problem.js";
 import { Purse } from "./purse.js";
-import { isFinal, type Receipt } from "./receipt.js";
+import { isFinal, noRoomReason, type Receipt } from "./receipt.js";
 
 const PAYERS_MAX = 256;
 const [FIRST_PAGE, LATER_PAGE] = [8, 200];
@@ -24,7 +24,17 @@ export class Twins {
     private readonly patienceMs: number,
   ) {}
 
-  /** Absent if it has no twin, and may be sent. */
+  /**
+   * Searches before it delivers one that may have been built before, and again before it says of any
+   * that it has done nothing. The ledger forgets twins as their window closes.
+   */
+  async around(deployment: Deployment, deliver: () => Promise<Fate>): Promise<Fate> {
+    const earlier = deployment.isRepeatable ? await this.fateOf(deployment) : undefined;
+    const fate = earlier ?? (await deliver());
+    return (invitesAnother(fate) ? await this.fateOf(deployment) : undefined) ?? fate;
+  }
+
+  /** Absent if it has no twin. */
   async fateOf(deployment: Deployment): Promise<Fate | undefined> {
     try {
       if (!(await this.#hasOtherKeys(deployment))) return undefined;
@@ -71,8 +81,8 @@ interface Place {
 /** What one purse's history holds, from a time on. */
 class Book {
   readonly #byBareId = new Map<Hash, Set<Hash>>();
-  /** Those of the receipts whose intents no validator keeps. */
-  readonly #unreadPrograms = new Set<Hash>();
+  /** The receipts whose intents no validator has given. Each search asks for them again. */
+  readonly #unread = new Map<Hash, Receipt>();
   #readHeight = 0;
   /** Where a search ran out of time. The next goes on from there. */
   #unfinished: Place | undefined;
@@ -96,7 +106,7 @@ class Book {
 
   twinsOf({ id, intent }: Deployment): Hash[] {
     const ids = [...(this.#byBareId.get(bareIdOf(intent)) ?? [])];
-    if (ids.length === 0 && this.#unreadPrograms.has(intent.program))
+    if (ids.length === 0 && [...this.#unread.values()].some((it) => it.program === intent.program))
       throw failure("pruned", "no validator can tell whether other keys have signed it");
     return ids.filter((it) => it !== id);
   }
@@ -104,6 +114,7 @@ class Book {
   async #search(): Promise<void> {
     this.#hasLastBegun = true;
     const untilMs = performance.now() + this.patienceMs;
+    await this.#enter([...this.#unread.values()]);
     const rest = this.#unfinished;
     this.#unfinished = undefined;
     if (rest) await this.#read(rest, untilMs);
@@ -133,14 +144,21 @@ class Book {
   }
 
   async #enter(news: readonly Receipt[]): Promise<void> {
-    const accepted = news.filter(({ status }) => status !== "refused" && status !== "follow-up");
+    const accepted = news
+      .filter(({ status }) => status !== "refused" && status !== "follow-up")
+      // A twin draws its fuel from this purse, unless it is still queued.
+      .filter(
+        (it) => it.status === "running" || it.debits.some(({ purse }) => purse === this.payer),
+      );
     if (accepted.length === 0) return;
     const found = await this.client.particulars(accepted);
-    for (const { id, program } of accepted) {
+    for (const receipt of accepted) {
+      const { id } = receipt;
       const intent = found.get(id)?.intent;
       if (intent === undefined) {
-        this.#unreadPrograms.add(program);
+        this.#unread.set(id, receipt);
       } else {
+        this.#unread.delete(id);
         const bareId = bareIdOf(intent);
         this.#byBareId.set(bareId, (this.#byBareId.get(bareId) ?? new Set<Hash>()).add(id));
       }
@@ -148,6 +166,13 @@ class Book {
   }
 }
 
+function invitesAnother(fate: Fate): boolean {
+  if (fate.kind !== "final") return fate.kind === "expired";
+  if (fate.receipt.status !== "refused") return false;
+  const { refusal } = fate.receipt;
+  return !(refusal.code === "no-room" && ["twin", "see-twin"].includes(noRoomReason(refusal)));
+}
+
 function failure(code: "unknown" | "pruned", why: string): ApiError {
-  return new ApiError(code, `it was not sent, since ${why}`);
+  return new ApiError(code, `other keys may have paid it: ${why}`);
 }

@@ -2,6 +2,7 @@ import { type Bindings, demandFit, type MethodShape, type TableShape } from "./b
 import type { Client } from "./client.js";
 import type { Import } from "./deployment.js";
 import type { PageHeight, When } from "./heights.js";
+import type { Json } from "./json.js";
 import { Method, type MethodCall, type Offer } from "./method.js";
 import type { Call } from "./program.js";
 import type { Row, RowsQuery, ServiceAnswer } from "./service.js";
@@ -77,6 +78,7 @@ export function bind<B extends Bindings>(
   bindings: B,
   name: Import,
   offer: Offer,
+  reviewed: Json | undefined,
 ): Service<B> {
   demandFit(bindings, offer);
 
@@ -90,7 +92,9 @@ export function bind<B extends Bindings>(
     return (values: unknown, options: CallOptions) => {
       const fields = toFields(parameters, values, label);
       const named = Object.fromEntries(parameters.map(([each], i) => [each, fields[i] ?? null]));
-      const deployment = untyped.call(client.network, { ...options, arguments: named });
+      const deployment = untyped
+        .call(client.network, { ...options, arguments: named })
+        .vouchedFor({ reviewed, allowFaults: options.allowFaults });
       const signers = keysAtHand(options.signers);
       return new TypedCall(client, deployment, signers, result);
     };

@@ -52,6 +52,49 @@ test("a flawed contract is not paid, whatever the command has written of it", as
   assert.equal(await pay(client, "flawed", true), "final");
 });
 
+test("a call that brings no money needs no review of its service", async () => {
+  const client = new Client(net.network);
+  const sweep = await client.method(nameOf("flawed"), "sweep");
+  assert.equal(gistOf(await client.submit(sweep.call(net.network, { signers }))), "final");
+});
+
+test("a saved text waives the review as it was signed, and for no later signer", async () => {
+  const client = new Client(net.network);
+  const saved = (await purchase(client, "flawed", true)).toText();
+  assert.equal(gistOf(await client.submit(Deployment.parse(saved))), "final");
+
+  const sponsor = SigningKey.development(2);
+  const offered = (await client.method(nameOf("flawed"), "buy")).call(net.network, {
+    signers,
+    arguments: { pay: 100n },
+    purses: { payer: Purse.of(sponsor) },
+    allowFaults: true,
+  });
+  const signed = Deployment.parse(offered.toText()).sponsoredBy(sponsor);
+  assert.equal(gistOf(await client.submit(signed)), "unchecked-code");
+});
+
+test("a copy that is queued is seen through, and an outage costs one wait", async () => {
+  const call = await purchase(net.client, "flawed");
+  let asked = 0;
+  const receipt = (id: string) => {
+    asked++;
+    return id === call.id
+      ? Promise.resolve({ status: "running", height: 5 })
+      : Promise.reject(new ApiError("unknown", "there is none"));
+  };
+  const fateIf = (code: "unknown" | "unreachable") =>
+    new Reviews(
+      { receipt } as unknown as Client,
+      () => Promise.reject(new ApiError(code, "no")),
+      200,
+    ).fateOf(call);
+
+  assert.equal((await fateIf("unreachable"))?.kind, "unknown");
+  assert.equal(asked, 0);
+  assert.equal(await fateIf("unknown"), undefined);
+});
+
 test("a pin that is only queued is not taken for one that has gone", async () => {
   const call = await purchase(net.client, "flawed");
   const unknown = () => Promise.reject(new ApiError("unknown", "there is none"));
@@ -89,6 +132,17 @@ test("a call that is read from the feed has its arguments' names", async () => {
   }
 });
 
+/** A file that is built against an upgraded import covers both. */
+async function paysThroughAnImporter(): Promise<void> {
+  const passOn = "method pass(pay: Stack) { stall.buy(pay) }";
+  const file = net.write("agent.rho", shop("agent", 'abort "no"', "import service stall", passOn));
+  await net.run("build", file, "--import", "stall=dev:0", "--out", "agent.json");
+  await run("deploy", file);
+  const client = new Client(net.network);
+  client.relyOn(net.read("agent.json"));
+  assert.equal(await pay(client, "agent"), "final");
+}
+
 test("a review holds until an upgrade, and the next passes only sound code", async () => {
   await net.build("stall", net.write("stall.rho", shop("stall", 'abort "no"')));
   await net.deploy(Program.parse(net.read("stall.json")), { signers: [owner] });
@@ -106,7 +160,10 @@ test("a review holds until an upgrade, and the next passes only sound code", asy
     await until("the upgrade is seen", async () => (await pay(client, "stall")) !== "final");
     client.relyOn(await reviewOf("stall"));
     assert.equal(await pay(client, "stall"), expected);
+    if (expected === "final") await paysThroughAnImporter();
   }
+  const sweep = (await client.method(nameOf("stall"), "sweep")).call(net.network, { signers });
+  assert.equal(gistOf(await client.submit(sweep)), "unchecked-code", "it can pay a flawed one");
 });
 
 test("a program that is safe only with some imports goes to no others, however sound", async () => {
@@ -130,8 +187,20 @@ test("a program that is safe only with some imports goes to no others, however s
     const imports = { pay: { publisher: Purse.of(key).address, label: "pay", pin: id } };
     const call = front.call(net.network, { signers: [key], imports });
     const restarted = new Client(net.network);
-    for (const file of ["vault", "mute", "front"]) restarted.relyOn(net.read(`${file}.json`));
+    // It has never seen the built file, and knows of the sound callee only from the text.
+    restarted.relyOn(net.read("vault.json"));
     assert.equal(gistOf(await restarted.submit(Deployment.parse(call.toText()))), expected);
+    const bare = Deployment.fromBytes(
+      front.call(net.network, { signers: [key], imports }).toBytes(),
+    );
+    if (callee === mute)
+      assert.equal(
+        gistOf(await restarted.submit(bare)),
+        "unchecked-code",
+        "a text vouches for no other",
+      );
+    for (const file of ["mute", "front"]) restarted.relyOn(net.read(`${file}.json`));
+    assert.equal(gistOf(await restarted.submit(bare)), expected);
     const fate = await net.client.submit(call);
     assert.equal(gistOf(fate), expected);
     if ("problem" in fate) assert.match(fate.problem.message, /built against/);

@@ -10,7 +10,12 @@ import {
   Client,
   replaceOwners,
   Deployment,
+  changeProgram,
   finishRecovery,
+  payment as referenced,
+  paymentProgram,
+  formatAddress,
+  formatPublicKey,
   p256Signer,
   TOKEN,
   Purse,
@@ -18,6 +23,7 @@ import {
   SPONSORED_TOKENS,
 } from "../src/index.js";
 import { Devnet } from "./devnet.js";
+import { until } from "./waiting.js";
 
 const net = await Devnet.start();
 after(() => net.stop());
@@ -151,22 +157,49 @@ test("an account keeps its address while its keys change", async () => {
   assert.throws(() => lent.sponsoredBy(c), /a sponsor gives only/);
 });
 
+test("a bound purse is paid only once its program is seen to have no import", async () => {
+  net.write("chime.rho", "new chime in { publish chime | contract chime() = { Nil } }");
+  const strike = await net.build(
+    "strike",
+    net.write("strike.rho", 'import chime from "chime.rho" chime!()'),
+  );
+  const bind = (name: string, ...words: string[]) =>
+    net.run("purse", "new", name, "--owner", "dev:0", "--only-program", ...words);
+  await Promise.all([
+    bind("old.purse", "strike.json", "--made-earlier"),
+    bind("sound.purse", "transfer.json"),
+  ]);
+  const [old, sound] = [net.read("old.purse"), net.read("sound.purse")];
+
+  assert.throws(() => address(Purse.parse(old)), /bound to a program/);
+  assert.throws(() => Purse.parse(old, strike), /has an import/);
+  assert.throws(() => Purse.parse(old, transfer), /not bound to that/);
+  assert.deepEqual(
+    address(Purse.parse(sound, transfer)),
+    address(formatAddress(Purse.parse(sound).address)),
+  );
+});
+
 test("a P-256 key signs from its file, and from WebCrypto", async () => {
   await net.run("key", "new", "card.key", "--kind", "p256");
   const pair = await crypto.subtle.generateKey({ name: "ECDSA", namedCurve: "P-256" }, false, [
     "sign",
   ]);
-  const outside = p256Signer(
-    new Uint8Array(await crypto.subtle.exportKey("spki", pair.publicKey)),
-    async (message) =>
-      new Uint8Array(
-        await crypto.subtle.sign(
-          { name: "ECDSA", hash: "SHA-256" },
-          pair.privateKey,
-          Uint8Array.from(message),
+  const shown = new Uint8Array(await crypto.subtle.exportKey("spki", pair.publicKey));
+  const signerWith = (hash: string) =>
+    p256Signer(
+      shown,
+      async (message) =>
+        new Uint8Array(
+          await crypto.subtle.sign(
+            { name: "ECDSA", hash },
+            pair.privateKey,
+            Uint8Array.from(message),
+          ),
         ),
-      ),
-  );
+    );
+  await assert.rejects(async () => signerWith("SHA-384"), /validators would refuse/);
+  const outside = await signerWith("SHA-256");
   const first = Account.first(SigningKey.development(24));
   const next = first.withOwners([SigningKey.parse(net.read("card.key")), outside], 2);
   const change = await replaceOwners(net.network, first, next).signedWith(outside);
@@ -432,6 +465,55 @@ test("a payment that is built again pays once, whichever keys sign it", async ()
       paid.map(({ id }) => id),
     );
   }
+});
+
+test("a payment and a change of keys are co-signed without waiving the checks", async () => {
+  const [key, next] = [SigningKey.development(190), SigningKey.development(191)];
+  const first = Account.first(key);
+  const order = {
+    signers: [key.publicKey],
+    to: Purse.of(next),
+    amount: 1n,
+    reference: "A",
+  } as const;
+  const pay = Deployment.parse(referenced(net.network, order).toText());
+  const change = Deployment.parse(
+    replaceOwners(net.network, first, first.withOwners([formatPublicKey(next.publicKey)])).toText(),
+  );
+
+  assert.throws(() => changeProgram().checked(pay), /another program/);
+  await net.submit(paymentProgram().checked(pay).fundedBy(key));
+  await net.submit(changeProgram().checked(change).fundedBy(next, [first]));
+});
+
+test("a saved one is not called expired once its twin has paid", async () => {
+  const first = Account.first(SigningKey.development(188));
+  const [one, other] = [SigningKey.development(189), cy];
+  const firm = first.withOwners([one, other], 1);
+  await net.reach((await net.submit(replaceOwners(net.network, first, firm))).height);
+  const window = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 6_000 };
+  const build = (key: SigningKey, nonce: bigint) =>
+    transfer.call(net.network, {
+      ...payment,
+      signers: [new Account(firm.owners, [key])],
+      window,
+      nonce,
+    });
+  const paid = await net.submit(build(one, 1n));
+  const [saved, alone] = [build(other, 1n).toText(), build(other, 2n).toText()];
+  await until(
+    "the window has closed",
+    async () => (await net.client.balance(first.address)).timeMs > window.untilMs,
+  );
+
+  const client = new Client(net.network);
+  const fate = await client.submit(Deployment.parse(saved));
+  assert.equal(fate.kind === "final" && fate.receipt.id, paid.id);
+  const printed = await net.run("submit", net.write("twin.json", saved), "--json");
+  assert.equal((JSON.parse(printed) as { id: string }).id, paid.id);
+  const lone = await client.submit(Deployment.parse(alone));
+  const isRefused = lone.kind === "final" && lone.receipt.status === "refused";
+  assert.ok(isRefused || lone.kind === "expired", "one with no twin has done nothing");
 });
 
 test("so does one that the account's first key builds again", async () => {

@@ -7,10 +7,10 @@ import { type Network, payment, Purse, SigningKey } from "../src/index.js";
 import { Twins } from "../src/twins.js";
 
 const PAGES = 4;
+const network = { networkId: "00".repeat(32), epoch: 0 } as unknown as Network;
 
 test("a search that runs out of time goes on at the next try", async () => {
   const signer = SigningKey.development(0);
-  const network = { networkId: "00".repeat(32), epoch: 0 } as unknown as Network;
   const invoice = payment(network, {
     signers: [signer],
     to: Purse.of(signer),
@@ -33,4 +33,36 @@ test("a search that runs out of time goes on at the next try", async () => {
 
   assert.equal(await twins.fateOf(invoice), undefined);
   assert.deepEqual(asked, ["", "1", "2", "3", ""]);
+});
+
+test("an intent that is not found stops only what it may be the twin of, and only until it is", async () => {
+  const signer = SigningKey.development(0);
+  const [purse, other] = [Purse.of(signer).address, "22".repeat(32)];
+  const order = { signers: [signer], to: Purse.of(signer), amount: 1n, reference: "A" } as const;
+  const [invoice, earlier] = [payment(network, order), payment(network, order)];
+  const found = new Map<string, unknown>();
+  const twinsWith = (payer: string) => {
+    const { id, intent } = earlier;
+    const debits = [{ purse: payer }];
+    const receipt = {
+      id,
+      height: 1,
+      timeMs: Infinity,
+      status: "executed",
+      program: intent.program,
+      debits,
+    };
+    const client = {
+      history: () => Promise.resolve({ items: [{ receipt }], cursor: "", more: false }),
+      owners: () => Promise.resolve({ owners: {} }),
+      particulars: () => Promise.resolve(found),
+    };
+    return new Twins(client as unknown as Client, 1000);
+  };
+
+  assert.equal(await twinsWith(other).fateOf(invoice), undefined, "another has paid this purse");
+  const twins = twinsWith(purse);
+  assert.equal((await twins.fateOf(invoice))?.kind, "unknown");
+  found.set(earlier.id, earlier);
+  assert.equal(await twins.fateOf(invoice), undefined);
 });

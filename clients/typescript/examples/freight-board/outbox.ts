@@ -31,8 +31,11 @@ export class Outbox {
     const saved = localStorage.getItem(SAVED);
     if (saved === null) return undefined;
     let fate: Fate;
-    do fate = await this.client.submit(Deployment.parse(saved));
-    while (fate.kind === "unknown" && fate.problem.code !== "pruned");
+    do {
+      fate = await this.client.submit(Deployment.parse(saved));
+      // The board runs code that this page does not know. A copy may have left, so it stays saved.
+      if (fate.kind === "unknown" && fate.problem.reason === "unchecked-code") return fate;
+    } while (fate.kind === "unknown" && fate.problem.code !== "pruned");
     localStorage.removeItem(SAVED);
     return fate;
   }

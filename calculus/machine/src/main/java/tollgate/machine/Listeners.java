@@ -20,6 +20,8 @@ import tollgate.machine.value.Value;
 
 /** What a reader can learn from the contracts that wait on a published name. */
 final class Listeners {
+  private static final int LISTED_MAX = 64;
+
   private final State state;
 
   Listeners(State state) {
@@ -37,6 +39,22 @@ final class Listeners {
 
   Optional<Hash> upgradeOf(Name name) {
     return choiceOf(name).map(it -> successorIn(it).map(Author::id).orElse(it.cause()));
+  }
+
+  /**
+   * The other upgrades of its program that still wait on the names which that keeps. If there are
+   * too many, {@link Hash#ZERO} stands for the rest.
+   */
+  List<Hash> otherUpgradesOf(Name name) {
+    if (!name.type().isUpgradable()) {
+      return List.of();
+    }
+    List<Hash> ids = state.agenda().midway().upgradesOf(name.owner().serial(), LISTED_MAX + 1);
+    if (ids.size() > LISTED_MAX) {
+      ids.set(LISTED_MAX, Hash.ZERO);
+    }
+    upgradeOf(name).ifPresent(ids::remove);
+    return ids;
   }
 
   /** The upgrade that a name's calls are passed on to. */

@@ -308,6 +308,11 @@ public final class Machine {
     return new Listeners(state).upgradeOf(published.name());
   }
 
+  /** The other upgrades of its program that still run. */
+  public List<Hash> otherUpgradesOf(Publication published) {
+    return new Listeners(state).otherUpgradesOf(published.name());
+  }
+
   public Optional<Publication> published(Hash publisher, String label) {
     return published(Directory.labelKey(publisher, label));
   }

@@ -53,13 +53,17 @@ public final class ServiceInterface {
     return new ServiceInterface(methods.stream().map(MethodType::of).toList());
   }
 
-  /** The same, with the costs that a built program assumes of the methods that it calls. */
+  /**
+   * The same, with the costs that a built program assumes of the methods that it calls. An upgrade
+   * may have added some of those.
+   */
   public ServiceInterface pricedAs(List<Signature> assumed) {
     ServiceInterface priced = new ServiceInterface(List.copyOf(methods.values()));
     for (Signature each : assumed) {
-      priced.methods.computeIfPresent(
+      priced.methods.merge(
           each.name(),
-          (_, it) ->
+          MethodType.of(each),
+          (it, _) ->
               new MethodType(it.signature().withCost(each.cost()), it.parameters(), it.result()));
     }
     priced.types.putAll(types);

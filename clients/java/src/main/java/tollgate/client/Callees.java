@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import tollgate.kernel.Program;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Unproved;
@@ -55,6 +57,36 @@ public record Callees(Map<Name, Published> reached, List<Import> missing, List<F
       }
     }
     return all;
+  }
+
+  /**
+   * Whether a program only calls one service, and draws nothing. Whatever it can move, that service
+   * holds already, so to withhold it would only lock the caller's money in.
+   */
+  public static boolean bringsNoMoney(Program program) {
+    return program.direct() != null
+        && program.service() == null
+        && program.header().imports().size() == 1
+        && program.header().draws().isEmpty();
+  }
+
+  /** For a program that {@link #bringsNoMoney}, without some of the findings on its one import. */
+  private Callees without(Name called, Predicate<Unproved> isWaived) {
+    List<Finding> rest =
+        findings.stream()
+            .filter(it -> !(it.name().equals(called) && isWaived.test(it.why())))
+            .toList();
+    return new Callees(reached, missing, rest);
+  }
+
+  /** What a library holds against such a program: only what the service can pay in its turn. */
+  Callees beyond(Name called) {
+    return without(called, _ -> true);
+  }
+
+  /** What the command does: all but a source that was outlived by the code which it needs. */
+  public Callees despiteEndedImports(Name called) {
+    return without(called, Review.ORPHAN::equals);
   }
 
   /**

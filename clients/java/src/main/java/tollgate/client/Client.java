@@ -33,6 +33,7 @@ import tollgate.schema.AssetBalances;
 import tollgate.schema.CertifiedOwners;
 import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Particulars;
@@ -58,6 +59,7 @@ public final class Client implements AutoCloseable {
   private final Transport transport;
   private final ThreadPoolExecutor checker;
   private final Dispatch dispatch;
+  private final Epochs epochs;
   private final Histories histories;
   private final OldReceipts old = new OldReceipts(this);
   private final Twins twins = new Twins(this);
@@ -76,7 +78,7 @@ public final class Client implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tollgate-verifier", true),
             (task, _) -> task.run());
-    Epochs epochs = new Epochs(network, checker, this::onHandover);
+    epochs = new Epochs(network, checker, this::onHandover);
     Threads threads =
         new Threads(transport.loop(), clock, checker, epochs, new Verifier(epochs::committee));
     Roster roster = new Roster(network, transport, threads);
@@ -104,6 +106,11 @@ public final class Client implements AutoCloseable {
 
   public NetworkFile network() {
     return network;
+  }
+
+  /** With the handovers that this client has met and verified so far. It asks nothing. */
+  public NetworkFile latestNetwork() {
+    return epochs.network();
   }
 
   /**
@@ -156,34 +163,46 @@ public final class Client implements AutoCloseable {
         .thenCompose(
             objection ->
                 objection
-                    .map(why -> withheld(deployment, why))
+                    .map(why -> withheld(deployment, why, first))
                     .orElseGet(() -> submitAllowingFaults(deployment, first)));
   }
 
-  /** A copy may have been sent before, or by another. The pause keeps a loop of retries slow. */
-  private CompletableFuture<Result> withheld(Deployment deployment, Problem why) {
+  /**
+   * A copy may have been sent before, or by another. Once that has a receipt, queued or not,
+   * withholding saves nothing. The pause keeps a loop of retries slow.
+   */
+  private CompletableFuture<Result> withheld(
+      Deployment deployment, Problem why, List<Integer> preference) {
+    Result unknown = new Result(new Fate.Unknown(why), 0, 0, 0, 0);
+    // A review that got no answer has used up the patience.
+    if (why.code() != ErrorCode.NOT_ADMITTED) {
+      return Reviews.pause().thenApply(_ -> unknown);
+    }
     return Reviews.pause()
         .thenCompose(_ -> receipt(deployment.id(), 0))
-        .handle(
-            (proof, _) ->
-                proof != null && proof.receipt().status().isFinal()
-                    ? new Result(new Fate.Final(proof), 0, 0, 0, 0)
-                    : new Result(new Fate.Unknown(why), 0, 0, 0, 0));
+        .exceptionally(_ -> null)
+        .thenCompose(
+            proof ->
+                proof != null && !proof.receipt().status().isFinal()
+                    ? submitAllowingFaults(deployment, preference)
+                    : CompletableFuture.completedFuture(
+                        proof == null ? unknown : new Result(new Fate.Final(proof), 0, 0, 0, 0)));
   }
 
   /** The same with no review, as {@code submit --allow-faults} does. */
   public CompletableFuture<Result> submitAllowingFaults(
       Deployment deployment, List<Integer> preference) {
     List<Integer> order = dispatch.withFollowers(checked(preference));
-    if (!deployment.isRepeatable()) {
-      return deliver(deployment, order);
-    }
-    return twins
-        .fateOf(deployment)
-        .thenCompose(
-            fate ->
-                fate.map(it -> CompletableFuture.completedFuture(new Result(it, 0, 0, 0, 0)))
-                    .orElseGet(() -> deliver(deployment, order)));
+    return twins.around(deployment, () -> deliver(deployment, order));
+  }
+
+  /** Whether the network's time is past its window. This machine's clock may be ahead. */
+  public CompletableFuture<Boolean> hasClosed(Deployment deployment) {
+    long untilMs = deployment.window().untilMs();
+    return System.currentTimeMillis() <= untilMs
+        ? CompletableFuture.completedFuture(false)
+        : balance(Hash.ZERO, 0)
+            .handle((it, _) -> it != null && it.certified().checkpoint().timeMs() > untilMs);
   }
 
   private CompletableFuture<Result> deliver(Deployment deployment, List<Integer> order) {

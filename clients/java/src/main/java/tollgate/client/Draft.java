@@ -191,7 +191,24 @@ public final class Draft {
     return valueOf(id);
   }
 
+  /** One that is bound to a program is refused: give the program too. */
   public static Data address(Purse payee) {
+    if (payee.policy().program() != null) {
+      throw new MalformedException(
+          "that purse is bound to a program. If that has an import, the purse's key alone can take all that it holds. Give Draft.address the program too, or give the purse's tg1… to pay it unchecked");
+    }
+    WholeText.checked(payee.label());
+    return valueOf(payee.address());
+  }
+
+  /**
+   * A purse that is bound to a program. Earlier releases bound some to ones with imports, which are
+   * refused.
+   */
+  public static Data address(Purse payee, VerifiedProgram only) {
+    if (!payee.policy().onlyFor(only).equals(payee.policy())) {
+      throw new MalformedException("that purse is not bound to that program");
+    }
     WholeText.checked(payee.label());
     return valueOf(payee.address());
   }

@@ -22,6 +22,7 @@ import tollgate.schema.Terms;
  * @param signers the addresses of those who signed that deployment
  * @param intent what they signed, which hashes to its id. Empty if it began before rules 6
  * @param upgrade the deployment whose code now answers in place of {@code code}, if any does
+ * @param otherUpgrades those of a plain program that still wait on its state
  * @param upgradeCode what an upgraded service runs now, or else empty
  */
 public record Published(
@@ -31,6 +32,7 @@ public record Published(
     List<Hash> signers,
     Optional<Intent> intent,
     Optional<Hash> upgrade,
+    List<Hash> otherUpgrades,
     Bytes upgradeCode,
     Optional<Upgradable> upgradable) {
   /** A service's admin can replace its code after so long, and then take all that it holds. */
@@ -53,6 +55,7 @@ public record Published(
         signers,
         intent,
         Optional.of(posted.id()),
+        otherUpgrades,
         Bytes.wrap(posted.program().bytes()),
         upgradable.map(it -> new Upgradable(it.admin(), it.noticeMs(), Optional.empty())));
   }
@@ -98,7 +101,7 @@ public record Published(
     return checked(code);
   }
 
-  private static Optional<VerifiedProgram> checked(Bytes code) {
+  static Optional<VerifiedProgram> checked(Bytes code) {
     return Checker.check(code.array()) instanceof VerifiedProgram program
         ? Optional.of(program)
         : Optional.empty();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -14,8 +15,6 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.Direct;
-import tollgate.kernel.service.Service;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.prover.ImportSpec;
@@ -32,8 +31,10 @@ import tollgate.schema.Terms;
  * @param source absent if the checks could not be finished
  * @param flaw why {@code deploy} would refuse it
  * @param isCertain false if that flaw depends on imports whose programs are not known
+ * @param isOrphan whether its source cannot be checked, since an import's last code has gone
  */
-public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain) {
+public record Review(
+    Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain, boolean isOrphan) {
   /** A stranger chose the text, and may have made it slow to prove. */
   private static final long SECONDS_MAX = 20;
 
@@ -45,6 +46,15 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
   private static final List<String> VAGUE_LAST = List.of("false-source", Unproved.UNCHECKED);
 
   private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty(), false);
+
+  /** It stands against new money, and not against a call that brings none. */
+  static final Unproved ORPHAN =
+      Unproved.unchecked(
+          "its source can no longer be checked, since it does not fit the first code of an import that has ended");
+
+  public Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain) {
+    this(source, flaw, isCertain, false);
+  }
 
   public static Review of(RunningContract contract, Lookups network) {
     return CompletableFuture.supplyAsync(() -> check(contract, network), Callbacks::run)
@@ -82,7 +92,11 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
 
   public Optional<Unproved> ofSource() {
     return switch (source.orElse(null)) {
-      case null -> Optional.of(Unproved.unchecked("its code and its source could not be checked"));
+      case null ->
+          Optional.of(
+              isOrphan
+                  ? ORPHAN
+                  : Unproved.unchecked("its code and its source could not be checked"));
       case DIFFERS -> Optional.of(new Unproved("false-source", FALSE_SOURCE, 0, 0, ADVICE));
       case ABSENT, MATCHES -> Optional.empty();
     };
@@ -124,12 +138,15 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
     for (int i = 0; i < pins.size(); i++) {
       int index = i;
       RunningContract.find(pins.get(i), 0, network)
-          .filter(it -> !predates(it.program(), program, index))
           .ifPresent(it -> imported.put(index, it.program()));
     }
+    boolean isOrphan = false;
     if (program.program().direct() != null) {
       // A service may have been written for what its imports' upgrades have added.
-      imported.putAll(PinnedImports.of(pinned, Map.of(), network).programs());
+      Map<Integer, VerifiedProgram> running =
+          PinnedImports.of(pinned, Map.of(), network).programs();
+      isOrphan = hasLostItsCode(imported, running.keySet());
+      imported.putAll(running);
     }
     // All that the review of its code can depend on. Arguments may end its imports' labels.
     String code =
@@ -142,26 +159,30 @@ public record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, bool
                 pinned.isEmpty() ? "" : contract.bindings().orElseThrow().id())
             .toString();
     Review review = network.ofCode(code, () -> ofCode(contract, imported, network));
+    if (isOrphan && review.source().equals(Optional.of(SourceCheck.DIFFERS))) {
+      Optional<Unproved> flaw = review.flaw().filter(it -> !it.code().equals(Unproved.UNCHECKED));
+      review = new Review(Optional.empty(), flaw, flaw.isPresent() && review.isCertain(), true);
+    }
+    Review ofCode = review;
     return review.isCertain()
         ? review
         : contract
             .terms()
             .flatMap(terms -> flawOf(terms, pins, network))
-            .map(flaw -> new Review(review.source(), Optional.of(flaw), true))
+            .map(flaw -> new Review(ofCode.source(), Optional.of(flaw), true, ofCode.isOrphan()))
             .orElse(review);
   }
 
   /**
-   * Whether an import's first code lacks a method that an upgrade added. If that import has ended,
-   * its importer is checked against the signatures that its own code assumes.
+   * Once an import that could be upgraded has ended, only its first code is left. A source that
+   * does not fit that may have been written for the last, so it is not known to be false.
    */
-  private static boolean predates(VerifiedProgram first, VerifiedProgram importer, int index) {
-    Service offered = first.program().service();
-    Direct code = importer.program().direct();
-    return offered != null
-        && code != null
-        && code.imports().get(index).stream()
-            .anyMatch(it -> offered.indexOf(it.name()) == Service.NO_METHOD);
+  private static boolean hasLostItsCode(
+      Map<Integer, VerifiedProgram> imported, Set<Integer> running) {
+    return imported.entrySet().stream()
+        .filter(it -> !running.contains(it.getKey()))
+        .map(it -> it.getValue().program().service())
+        .anyMatch(it -> it != null && it.upgrading() != null);
   }
 
   private static Review ofCode(

@@ -8,10 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
+import tollgate.kernel.Program;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
@@ -32,8 +33,21 @@ final class Reviews {
   /** Between two looks at a deployment that is queued, or that was withheld. */
   private static final long PAUSE_MS = 250;
 
-  /** It is final if neither another try nor an upgrade can change it. */
-  private record Verdict(Optional<Unproved> objection, long untilMs, boolean isFinal) {}
+  /**
+   * What stands against calls to a name.
+   *
+   * @param beyond what stands even against one that {@linkplain Callees#bringsNoMoney brings no
+   *     money}
+   * @param isFinal whether no upgrade can change it
+   */
+  private record Verdict(
+      Optional<Unproved> objection, Optional<Unproved> beyond, long untilMs, boolean isFinal) {
+    Optional<Unproved> against(Supplier<Optional<Program>> program) {
+      return objection.isPresent() && program.get().filter(Callees::bringsNoMoney).isPresent()
+          ? beyond
+          : objection;
+    }
+  }
 
   private final Client client;
   private final Lookups network;
@@ -46,35 +60,41 @@ final class Reviews {
 
   /** Why it must not be sent, if so. The future never fails. */
   CompletableFuture<Optional<Problem>> objectionTo(Deployment deployment) {
-    List<Import> imports = deployment.intent().imports();
-    long untilMs = deployment.window().untilMs();
-    if (imports.isEmpty() || System.currentTimeMillis() <= untilMs) {
-      return objectionTo(imports);
+    if (deployment.intent().imports().isEmpty()) {
+      return completedFuture(Optional.empty());
     }
-    // Past its window it is only being asked after, but this machine's clock may be ahead.
+    // Past its window it is only being asked after.
     return client
-        .balance(Hash.ZERO, 0)
-        .handle((it, _) -> it != null && it.certified().checkpoint().timeMs() > untilMs)
-        .thenCompose(isPast -> objectionTo(isPast ? List.of() : imports));
+        .hasClosed(deployment)
+        .thenCompose(isPast -> isPast ? completedFuture(Optional.empty()) : review(deployment));
   }
 
-  private CompletableFuture<Optional<Problem>> objectionTo(List<Import> imports) {
+  private CompletableFuture<Optional<Problem>> review(Deployment deployment) {
     CompletableFuture<Optional<Unproved>> first = completedFuture(Optional.empty());
-    for (Import wanted : imports) {
+    for (Import wanted : deployment.intent().imports()) {
       first =
           first.thenCombine(
-              verdictOn(wanted, () -> review(wanted, Map.of())), (a, b) -> a.or(b::objection));
+              verdictOn(wanted, () -> review(wanted, Map.of())),
+              (a, b) -> a.or(() -> b.against(() -> programOf(deployment))));
     }
     return first
         .thenApply(found -> found.map(Reviews::problemOf))
         .exceptionally(thrown -> Optional.of(ApiException.problemOf(thrown)));
   }
 
+  private static Optional<Program> programOf(Deployment deployment) {
+    return deployment.programBytes().flatMap(Published::checked).map(VerifiedProgram::program);
+  }
+
   /** One that will always hold. It asks only about names that are not already known. */
   CompletableFuture<Optional<Unproved>> finalObjectionTo(
-      Import wanted, Map<Name, Published> known) {
+      Import wanted, Map<Name, Published> known, Program call) {
     return verdictOn(wanted, () -> review(wanted, known))
-        .thenApply(verdict -> verdict.objection().filter(_ -> verdict.isFinal()));
+        .thenApply(
+            verdict ->
+                verdict
+                    .against(() -> Optional.of(call))
+                    .filter(it -> verdict.isFinal() && !it.code().equals(Unproved.UNCHECKED)));
   }
 
   private synchronized CompletableFuture<Verdict> verdictOn(
@@ -112,8 +132,7 @@ final class Reviews {
       }
       callees = Callees.of(List.of(wanted), known, network.from(receipt.height()));
     }
-    Optional<Unproved> objection =
-        callees.objections(hasRun, label -> Notation.of(new Data.Text(label))).stream().findFirst();
+    Optional<Unproved> objection = firstObjection(callees, hasRun);
     long standsUntilMs =
         callees.reached().values().stream()
             .mapToLong(it -> it.standsUntilMs(askedMs))
@@ -122,9 +141,14 @@ final class Reviews {
     long untilMs = objection.isPresent() || !callees.missing().isEmpty() ? 0 : standsUntilMs;
     return new Verdict(
         objection,
+        firstObjection(callees.beyond(wanted.name()), hasRun),
         Math.max(untilMs, System.currentTimeMillis() + BRIEF_MS),
-        standsUntilMs == Long.MAX_VALUE
-            && objection.stream().noneMatch(it -> it.code().equals(Unproved.UNCHECKED)));
+        standsUntilMs == Long.MAX_VALUE);
+  }
+
+  private static Optional<Unproved> firstObjection(Callees callees, boolean hasRun) {
+    return callees.objections(hasRun, label -> Notation.of(new Data.Text(label))).stream()
+        .findFirst();
   }
 
   static CompletableFuture<Void> pause() {
@@ -136,7 +160,7 @@ final class Reviews {
     return new Problem(
         ErrorCode.NOT_ADMITTED,
         why.code(),
-        "it was not sent, since it can reach %s. To send it all the same, use submitAllowingFaults"
+        "it is withheld, since it can reach %s. To send it all the same, use submitAllowingFaults"
             .formatted(why.message()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
@@ -56,7 +57,8 @@ public record RunningContract(
 
   /**
    * All the code that can answer a name, each empty if it cannot be had. A service's upgrade
-   * replaces its code, where a plain one leaves the first version running.
+   * replaces its code, where a plain one leaves the first version running, and whatever the others
+   * have left waiting.
    */
   static List<Optional<RunningContract>> answering(
       Published name, Collection<Published> beside, Lookups network) {
@@ -65,8 +67,8 @@ public record RunningContract(
       versions.add(behind(name));
     }
     name.upgrade().ifPresent(id -> versions.add(upgradeOf(name, id, network)));
-    beside.stream()
-        .flatMap(it -> it.upgrade().stream())
+    Stream.concat(
+            beside.stream().flatMap(it -> it.upgrade().stream()), name.otherUpgrades().stream())
         .filter(id -> !name.upgrade().equals(Optional.of(id)))
         .distinct()
         .forEach(id -> versions.add(find(id, 0, network)));

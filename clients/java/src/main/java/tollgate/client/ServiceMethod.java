@@ -69,7 +69,10 @@ public final class ServiceMethod {
               Signature signature = signatureIn(it, method);
               ServiceMethod found = new ServiceMethod(service, it.terms().orElseThrow(), signature);
               return Callbacks.apart(
-                      client.reviews().finalObjectionTo(found.service, Map.of(service, it)))
+                      client
+                          .reviews()
+                          .finalObjectionTo(
+                              found.service, Map.of(service, it), found.program.program()))
                   .thenApply(
                       objection -> {
                         found.objection = objection;

@@ -11,14 +11,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
+import tollgate.protocol.NoRoomReason;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
@@ -36,6 +39,8 @@ final class Twins {
   /** Validators keep at least so much of every history. */
   private static final long KEPT_MS = TimeUnit.HOURS.toMillis(1);
 
+  private static final Set<NoRoomReason> TOLD = Set.of(NoRoomReason.TWIN, NoRoomReason.SEE_TWIN);
+
   private final Client client;
   private final Recent<Hash, Book> books = new Recent<>(PAYERS_MAX);
 
@@ -43,8 +48,40 @@ final class Twins {
     this.client = client;
   }
 
-  /** Empty if it has no twin, and may be sent. The future never fails. */
-  CompletableFuture<Optional<Fate>> fateOf(Deployment deployment) {
+  /**
+   * Searches before it delivers one that may have been built before, and again before it says of
+   * any that may have a twin that it has done nothing. The ledger forgets twins as their window
+   * closes.
+   */
+  CompletableFuture<Result> around(
+      Deployment deployment, Supplier<CompletableFuture<Result>> delivery) {
+    if (!deployment.mayHaveTwin()) {
+      return delivery.get();
+    }
+    return (deployment.isRepeatable() ? unless(deployment, delivery) : delivery.get())
+        .thenCompose(
+            result ->
+                invitesAnother(result.fate())
+                    ? unless(deployment, () -> completedFuture(result))
+                    : completedFuture(result));
+  }
+
+  private CompletableFuture<Result> unless(
+      Deployment deployment, Supplier<CompletableFuture<Result>> alone) {
+    return fateOf(deployment)
+        .thenCompose(
+            fate -> fate.map(it -> completedFuture(new Result(it, 0, 0, 0, 0))).orElseGet(alone));
+  }
+
+  private static boolean invitesAnother(Fate fate) {
+    Refusal refusal = fate instanceof Fate.Final(var proof) ? proof.receipt().refusal() : null;
+    return fate instanceof Fate.Expired
+        || (refusal != null
+            && !(refusal instanceof Refusal.NoRoom it && TOLD.contains(it.reason())));
+  }
+
+  /** Empty if it has no twin. The future never fails. */
+  private CompletableFuture<Optional<Fate>> fateOf(Deployment deployment) {
     return hasOtherKeys(deployment.intent())
         .thenCompose(it -> it ? search(deployment) : fateAmong(List.of()))
         .exceptionally(thrown -> Optional.of(new Fate.Unknown(ApiException.problemOf(thrown))));
@@ -101,7 +138,7 @@ final class Twins {
   }
 
   private static ApiException failure(ErrorCode code, String why) {
-    return new ApiException(new Problem(code, "it was not sent, since " + why));
+    return new ApiException(new Problem(code, "other keys may have paid it: " + why));
   }
 
   /** {@code top} is the height of the newest receipt that its search has read. */
@@ -110,11 +147,11 @@ final class Twins {
   /** What one purse's history holds, from a time on. */
   private final class Book {
     final long fromMs;
-    private final Subject payer;
+    private final Hash address;
     private final Map<Hash, Set<Hash>> byBareId = new HashMap<>();
 
-    /** Those of the receipts whose intents no validator keeps. */
-    private final Set<Hash> unreadPrograms = new HashSet<>();
+    /** The receipts whose intents no validator has given. Each search asks for them again. */
+    private final Map<Hash, Receipt> unread = new HashMap<>();
 
     private long readHeight;
 
@@ -125,7 +162,7 @@ final class Twins {
     private boolean hasLastBegun = true;
 
     Book(Hash payer, long fromMs) {
-      this.payer = Subject.purse(payer);
+      this.address = payer;
       this.fromMs = fromMs;
     }
 
@@ -141,7 +178,9 @@ final class Twins {
     synchronized List<Hash> twinsOf(Deployment deployment) {
       List<Hash> ids =
           new ArrayList<>(byBareId.getOrDefault(deployment.intent().bareId(), Set.of()));
-      if (ids.isEmpty() && unreadPrograms.contains(deployment.programHash())) {
+      if (ids.isEmpty()
+          && unread.values().stream()
+              .anyMatch(it -> it.program().equals(deployment.programHash()))) {
         throw failure(ErrorCode.PRUNED, "no validator can tell whether other keys have signed it");
       }
       ids.remove(deployment.id());
@@ -154,8 +193,10 @@ final class Twins {
           System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(client.options().patienceMs());
       Place rest = unfinished;
       unfinished = null;
+      List<Receipt> again = List.copyOf(unread.values());
       return (rest == null ? completedFuture(true) : read(rest, untilNanos))
-          .thenCompose(_ -> read(new Place("", 0), untilNanos));
+          .thenCompose(_ -> read(new Place("", 0), untilNanos))
+          .thenCompose(_ -> enter(again));
     }
 
     private synchronized boolean reach(long height) {
@@ -167,7 +208,10 @@ final class Twins {
     private synchronized CompletableFuture<Boolean> read(Place from, long untilNanos) {
       long floor = readHeight;
       return client
-          .history(payer, from.cursor(), from.cursor().isEmpty() ? FIRST_PAGE : History.ITEMS_MAX)
+          .history(
+              Subject.purse(address),
+              from.cursor(),
+              from.cursor().isEmpty() ? FIRST_PAGE : History.ITEMS_MAX)
           .thenCompose(
               page -> {
                 List<Receipt> news =
@@ -211,6 +255,12 @@ final class Twins {
                   it ->
                       it.status() != Receipt.Status.REFUSED
                           && it.status() != Receipt.Status.FOLLOW_UP)
+              // A twin draws its fuel from this purse, unless it is still queued.
+              .filter(
+                  it ->
+                      it.status() == Receipt.Status.RUNNING
+                          || it.movements().debits().stream()
+                              .anyMatch(debit -> debit.purse().equals(address)))
               .toList();
       return accepted.isEmpty()
           ? completedFuture(true)
@@ -221,8 +271,9 @@ final class Twins {
       for (Receipt receipt : accepted) {
         Particulars signed = found.get(receipt.id());
         if (signed == null) {
-          unreadPrograms.add(receipt.program());
+          unread.putIfAbsent(receipt.id(), receipt);
         } else {
+          unread.remove(receipt.id());
           byBareId
               .computeIfAbsent(signed.intent().bareId(), _ -> new HashSet<>())
               .add(receipt.id());

@@ -408,6 +408,7 @@ public final class ValidatorApi {
         json.find("signers").map(it -> it.list(JsonValue::hash)).orElse(List.of()),
         json.find("intent").map(_ -> intentIn(json, id)),
         json.find("upgrade").map(JsonValue::hash),
+        json.find("otherUpgrades").map(it -> it.list(JsonValue::hash)).orElse(List.of()),
         json.find("upgradeCode").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY),
         json.find("upgradable").map(ValidatorApi::upgradableIn));
   }

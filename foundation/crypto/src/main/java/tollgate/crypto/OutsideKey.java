@@ -2,8 +2,10 @@ package tollgate.crypto;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.bouncycastle.crypto.signers.StandardDSAEncoding;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
@@ -14,6 +16,9 @@ import tollgate.codec.MalformedException;
  * @param x509 its SubjectPublicKeyInfo, as {@code java.security.PublicKey.getEncoded} gives it
  */
 public record OutsideKey(Bytes x509) {
+  /** As long as a deployment's statement, which is a hash and so never this. */
+  private static final String TEST = "tollgate: a test of a new signer";
+
   public OutsideKey {
     if (after(PublicKey.X509_PREFIX, PublicKey.BYTES, x509).isEmpty()
         && after(P256.X509_PREFIX, P256.POINT_BYTES, x509).isEmpty()) {
@@ -21,7 +26,25 @@ public record OutsideKey(Bytes x509) {
     }
   }
 
-  public PublicKey publicKey() {
+  /**
+   * Its name, once it has made a signature that the ledger would accept. So nothing is paid to a
+   * key that cannot sign. Keep the name, and the service need not be asked again.
+   *
+   * @param sign the service's answer to a statement
+   * @throws MalformedException unless that is this key's signature
+   */
+  public PublicKey publicKey(UnaryOperator<byte[]> sign) {
+    byte[] statement = TEST.getBytes(StandardCharsets.UTF_8);
+    signatureOf(statement, sign.apply(statement.clone()));
+    return publicKey();
+  }
+
+  /** Whether a name that was kept is this key's. */
+  public boolean is(PublicKey name) {
+    return publicKey().equals(name);
+  }
+
+  private PublicKey publicKey() {
     return credential()
         .map(Credential::name)
         .orElseGet(

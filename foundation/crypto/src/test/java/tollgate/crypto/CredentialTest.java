@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.Signature;
+import java.security.SignatureException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -161,6 +162,17 @@ class CredentialTest {
       assertThat(key.signatureOf(STATEMENT, answer)).isNotEmpty();
       assertThatThrownBy(() -> key.signatureOf(new byte[32], answer))
           .hasMessageContaining("no signature");
+      assertThatThrownBy(() -> key.publicKey(_ -> answer)).hasMessageContaining("no signature");
+      assertThat(key.is(key.publicKey(test -> signed(signer, test)))).isTrue();
+    }
+  }
+
+  private static byte[] signed(Signature signer, byte[] statement) {
+    try {
+      signer.update(statement);
+      return signer.sign();
+    } catch (SignatureException e) {
+      throw new IllegalStateException(e);
     }
   }
 }

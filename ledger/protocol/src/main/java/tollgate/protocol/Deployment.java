@@ -285,6 +285,11 @@ public final class Deployment {
     return isOwn() ? new Deployment(intent, signatures, programBytes, id, Origin.REPEATABLE) : this;
   }
 
+  /** False only if it was built here with a random nonce, so that no one else has built it. */
+  public boolean mayHaveTwin() {
+    return origin != Origin.OWN;
+  }
+
   public boolean isRepeatable() {
     return origin == Origin.REPEATABLE;
   }

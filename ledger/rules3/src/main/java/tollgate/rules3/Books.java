@@ -103,6 +103,7 @@ record Books(
                     found.program(),
                     found.signers(),
                     Optional.empty(),
+                    List.of(),
                     Optional.empty()));
   }
 

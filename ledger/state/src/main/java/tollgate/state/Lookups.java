@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -29,6 +30,7 @@ record Lookups(Machine machine, Services services) {
                     found.program(),
                     found.signers(),
                     machine.upgradeOf(found),
+                    machine.otherUpgradesOf(found),
                     Optional.empty()))
         .or(() -> service(name).map(this::nameOf));
   }
@@ -46,6 +48,7 @@ record Lookups(Machine machine, Services services) {
         services.firstProgram(service),
         parties.signers(),
         Optional.ofNullable(service.upgrade()).map(Upgrade::deployment),
+        List.of(),
         Optional.of(
             new PublishedName.Standing(
                 service.address(),

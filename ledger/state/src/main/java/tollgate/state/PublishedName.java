@@ -12,6 +12,7 @@ import tollgate.runtime.Upgrade;
  *
  * @param signers their addresses
  * @param upgrade the deployment whose code now answers its calls, if it has been upgraded
+ * @param otherUpgrades those of a plain program that still wait on its state
  * @param service present if it is one
  */
 public record PublishedName(
@@ -20,6 +21,7 @@ public record PublishedName(
     VerifiedProgram program,
     List<Hash> signers,
     Optional<Hash> upgrade,
+    List<Hash> otherUpgrades,
     Optional<Standing> service) {
   /**
    * A service as it stands.

@@ -107,6 +107,7 @@ final class TermsRoutes {
     json.put("endsAtMs", published.service().flatMap(PublishedName.Standing::endsAtMs));
     json.put("bornAtHeight", published.service().map(PublishedName.Standing::bornAtHeight));
     json.putAll(changesTo(published));
+    json.put("otherUpgrades", Optional.of(published.otherUpgrades()).filter(it -> !it.isEmpty()));
     json.put(
         "stacks",
         found

@@ -1,10 +1,12 @@
 package tollgate.machine.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.flow.Site;
@@ -115,6 +117,20 @@ public final class Midway {
       List.copyOf(groups).forEach(first -> addUpgradesOf(first, groups));
     }
     return groups;
+  }
+
+  /**
+   * The ids of a first version's upgrades that have receives waiting, the newest first. It loads
+   * none of their programs.
+   */
+  public List<Hash> upgradesOf(long first, int countMax) {
+    List<Hash> ids = new ArrayList<>();
+    Table.Entry next = table().first(Part.SOLE.at(first, Long.MIN_VALUE), 1);
+    while (next != null && ids.size() < countMax) {
+      ids.add(pager.shared().idOfAuthor(-next.key().b()));
+      next = table().first(Part.SOLE.at(first, next.key().b() + 1), 1);
+    }
+    return ids;
   }
 
   private void addUpgradesOf(long first, Set<Long> groups) {

@@ -61,6 +61,12 @@ final class SharedRecords {
     return intents;
   }
 
+  /** Between cuts, when every deployment that a term refers to is stored. */
+  Hash idOfAuthor(long serial) {
+    Frame frame = Frame.of(records.require(Family.AUTHOR.key(serial)));
+    return new RecordReader(frame, programs::stored).authorId();
+  }
+
   /** What a record refers to. A stack's node is read when it is first used. */
   Shared get(Hash key) {
     if (Family.STACK.hasNumbered(key)) {

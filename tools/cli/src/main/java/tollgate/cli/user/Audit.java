@@ -129,10 +129,12 @@ record Audit(
   }
 
   private static List<Unproved> distrust(Call call, Known known, Session session) {
-    List<Unproved> all =
-        new ArrayList<>(
-            Callees.of(call.intent().imports(), known.names(), session.lookups())
-                .objections(known.isDraft(), Shown::quoted));
+    List<Import> imports = call.intent().imports();
+    Callees callees = Callees.of(imports, known.names(), session.lookups());
+    if (Callees.bringsNoMoney(call.program().program())) {
+      callees = callees.despiteEndedImports(imports.getFirst().name());
+    }
+    List<Unproved> all = new ArrayList<>(callees.objections(known.isDraft(), Shown::quoted));
     if (known.proved().isEmpty() && !call.program().program().source().isEmpty()) {
       RunningContract own = new RunningContract(new Terms(call.intent(), call.program()));
       Review.of(own, session.lookups()).ofSource().ifPresent(all::add);

@@ -11,6 +11,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.TextForm;
 import tollgate.crypto.OutsideKey;
 import tollgate.crypto.P256Key;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.UserKey;
 import tollgate.protocol.Purse;
@@ -85,14 +86,16 @@ final class KeyFile {
               case PROGRAM -> "x509";
               default -> throw json.get("kind").complaint("is unknown");
             });
+    PublicKey named = json.get("publicKey").publicKey();
     UserKey key =
         switch (kind) {
           case P256 -> new P256Key(source.hex().array());
           case PROGRAM ->
-              new SignerProgram(Path.of(json.get("program").text()), new OutsideKey(source.hex()));
+              new SignerProgram(
+                  Path.of(json.get("program").text()), new OutsideKey(source.hex()), named);
           default -> new SigningKey(source.hex().array());
         };
-    if (!json.get("publicKey").publicKey().equals(key.publicKey())) {
+    if (!(key instanceof SignerProgram it ? it.key().is(named) : named.equals(key.publicKey()))) {
       throw source.complaint("does not belong to publicKey, so the file is damaged");
     }
     return key;

@@ -19,7 +19,7 @@ import tollgate.crypto.UserKey;
 import tollgate.protocol.Deployment;
 
 /** A key that another program keeps. docs/accounts.md says how that is called. */
-record SignerProgram(Path program, OutsideKey key) implements UserKey {
+record SignerProgram(Path program, OutsideKey key, PublicKey publicKey) implements UserKey {
   private static final int ANSWER_BYTES_MAX = 4096;
   private static final Duration SIZE_CHECK_PERIOD = Duration.ofMillis(20);
   private static final Pattern PEM =
@@ -30,19 +30,16 @@ record SignerProgram(Path program, OutsideKey key) implements UserKey {
     Path absolute = program.toAbsolutePath().normalize();
     byte[] answer = ask(absolute, "public-key", new byte[0], "");
     Matcher pem = PEM.matcher(new String(answer, UTF_8));
+    OutsideKey key;
     try {
       byte[] x509 = pem.find() ? Base64.getMimeDecoder().decode(pem.group(1)) : answer;
-      SignerProgram signer = new SignerProgram(absolute, new OutsideKey(Bytes.wrap(x509)));
-      signer.sign("tollgate: a test of a new signer".getBytes(UTF_8));
-      return signer;
+      key = new OutsideKey(Bytes.wrap(x509));
     } catch (MalformedException | IllegalArgumentException e) {
       throw failure(absolute, "gave no public key in PEM or DER: " + e.getMessage());
     }
-  }
-
-  @Override
-  public PublicKey publicKey() {
-    return key.publicKey();
+    PublicKey name =
+        checked(absolute, () -> key.publicKey(test -> ask(absolute, "sign", test, "")));
+    return new SignerProgram(absolute, key, name);
   }
 
   @Override
@@ -60,8 +57,13 @@ record SignerProgram(Path program, OutsideKey key) implements UserKey {
   }
 
   private byte[] signShowing(byte[] statement, String deployment) {
+    return checked(
+        program, () -> key.signatureOf(statement, ask(program, "sign", statement, deployment)));
+  }
+
+  private static <T> T checked(Path program, Supplier<T> answer) {
     try {
-      return key.signatureOf(statement, ask(program, "sign", statement, deployment));
+      return answer.get();
     } catch (MalformedException e) {
       throw failure(program, "gave a wrong answer: " + e.getMessage());
     }

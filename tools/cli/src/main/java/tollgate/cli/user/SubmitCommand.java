@@ -74,8 +74,8 @@ final class SubmitCommand implements Action {
         : Optional.empty();
   }
 
-  private static boolean hasClosed(Deployment deployment) {
-    return System.currentTimeMillis() > deployment.window().untilMs();
+  private boolean hasClosed(Deployment deployment) throws IOException {
+    return sending.target.session().client().hasClosed(deployment).join();
   }
 
   private boolean hasRun(Deployment deployment) throws IOException {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,9 +17,11 @@ import tollgate.cli.Failure;
 import tollgate.client.Client;
 import tollgate.client.Options;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.TextFile;
 
 /** The options that say which network a command is for, and how to reach it. */
 final class Target implements AutoCloseable {
@@ -90,7 +93,7 @@ final class Target implements AutoCloseable {
     return session;
   }
 
-  /** Ends the session. The next one is of this later file, which is not saved. */
+  /** Ends the session. The next one is of this later file. */
   void moveTo(NetworkFile latest) {
     close();
     session = null;
@@ -122,7 +125,34 @@ final class Target implements AutoCloseable {
   public void close() {
     if (session != null) {
       session.close();
+      save(session.client().latestNetwork());
     }
+  }
+
+  /**
+   * Keeps the handovers that this command has verified, so that the keys which they retired cannot
+   * deceive the next. A file that is read-only stays as it is.
+   */
+  private void save(NetworkFile latest) {
+    if (latest.currentEpoch() <= Objects.requireNonNull(network).currentEpoch()) {
+      return;
+    }
+    try {
+      Path file = file();
+      // Another command may have saved more meanwhile.
+      if (Files.isRegularFile(file)
+          && Files.isWritable(file)
+          && isBehind(NetworkFile.read(file), latest)) {
+        TextFile.replaceShared(file, latest.toText());
+      }
+    } catch (IOException | MalformedException | Failure _) {
+      // The command has done its work, perhaps a payment, and must not fail now.
+    }
+  }
+
+  private static boolean isBehind(NetworkFile saved, NetworkFile latest) {
+    return saved.networkId().equals(latest.networkId())
+        && saved.currentEpoch() < latest.currentEpoch();
   }
 
   private Path locate() {

@@ -64,9 +64,14 @@ class MissedHandoverTest {
           {"follow": {"everyCut": true}, "apiListen": "%s","""
               .formatted(devnet.validator(0).api().getAuthority());
       Files.writeString(file, following + Files.readString(file).substring(1));
+      Path usersFile = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("users.json"));
 
       removeTheLast(devnet);
       bringBackTheFirst();
+
+      // A command that has met the handover keeps it, so the retired keys cannot deceive the next.
+      ok("transfer", 1, "--from", "dev:0", "--to", "dev:1", "--network", usersFile);
+      assertThat(NetworkFile.read(usersFile).handovers()).hasSize(1);
     } finally {
       devnet.down();
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Draft;
@@ -24,12 +25,16 @@ import tollgate.client.Fate;
 import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Name;
+import tollgate.protocol.Purse;
+import tollgate.prover.Options;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 
@@ -118,6 +123,28 @@ class AuditTest {
     passes("deploy timer.rho --arg due=1800000000 --allow-faults --out timer.json");
 
     assertRefused("timer.json", "", "bad-time");
+  }
+
+  /** A network that is silent does not say that the window has closed, whatever this clock says. */
+  @Test
+  void thisMachinesClockDoesNotWaiveTheChecks() throws IOException {
+    Files.writeString(
+        folder.resolve("alarm.rho"),
+        "param due: Nat new ring in { ring!() at due | for (<- ring) { Nil } }");
+    passes(
+        "deploy alarm.rho --arg due=1800000000 --allow-faults --valid-from 2020-01-01T00:00:00Z --valid-for 1m --out alarm.json");
+    try (ServerSocket deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Files.writeString(
+          folder.resolve("silent.json"),
+          Files.readString(desk.net().resolve(NetworkFile.NAME))
+              .replaceAll("(http://127.0.0.1:)\\d+", "$1" + deaf.getLocalPort()));
+
+      Path[] files = {folder.resolve("alarm.json"), folder.resolve("silent.json")};
+      assertThat(
+              Call.of("submit", files[0], "--network", files[1], "--timeout", 0.5, "--json")
+                  .errorCode())
+          .isEqualTo("bad-time");
+    }
   }
 
   @Test
@@ -321,6 +348,7 @@ class AuditTest {
         purse owner
         service "booth" ends never {
           method buy(pay: Stack) { emit("sold"); deposit(pay.split(5) else (), owner) }
+          method sweep() { deposit(collect(), owner) }
         }""");
     String stall =
         """
@@ -368,6 +396,18 @@ class AuditTest {
               .argument("money", 5)
               .build();
       assertThat(client.submit(later).join().fate()).isInstanceOf(Fate.Unknown.class);
+
+      // A call that brings no money goes to a flawed service, but not to one that can pay it.
+      for (String label : List.of("booth", "stall")) {
+        Deployment sweep =
+            ServiceMethod.find(client, new Name(name.publisher(), label), "sweep")
+                .join()
+                .draft(client.network().domain())
+                .signedBy(DevelopmentPurses.key(1))
+                .build();
+        assertThat(client.submit(sweep).join().fate() instanceof Fate.Final)
+            .isEqualTo(label.equals("booth"));
+      }
     }
   }
 
@@ -378,28 +418,36 @@ class AuditTest {
         purse owner
         service "rates" ends by 4_000_000_000_000 to owner upgradable<8> by owner after 0 {
           method close() { require caller() == owner else "no"; endAt(now()) }
-          view rate(): Nat { return 3 }
+          view rate(): (low: Nat, high: Nat) { return (3, 4) }
           %s
         }""";
     Files.writeString(folder.resolve("rates.rho"), rates.formatted(""));
     Files.writeString(
-        folder.resolve("rates2.rho"), rates.formatted("view bonus(): Nat { return 1 }"));
-    Files.writeString(
-        folder.resolve("savings.rho"),
+        folder.resolve("rates2.rho"),
+        rates.formatted(
+            "view bonus(): Nat { return 1 } view band(): (from: Nat, upTo: Nat) { return (1, 2) }"));
+    String savings =
         """
         purse owner
         import service rates from "rates2.rho"
-        service "savings" ends by 4_000_000_000_000 to owner {
+        service "%s" ends by 4_000_000_000_000 to owner {
           table saved: Address -> Stack
-          method save(pay: Stack) { require rates.bonus() > 0 else "no"; saved.put(caller(), pay) }
+          method save(pay: Stack) { require %s > 0 else "no"; saved.put(caller(), pay) }
           method withdraw() { deposit(saved.take(caller()) else abort "none", caller()) }
-        }""");
+        }""";
+    Files.writeString(
+        folder.resolve("savings.rho"),
+        savings.formatted("savings", "rates.bonus() > 0 and rates.rate().low"));
+    Files.writeString(
+        folder.resolve("thrift.rho"), savings.formatted("thrift", "rates.band().upTo"));
     for (String step :
         List.of(
             "deploy rates.rho",
             "upgrade dev:0 rates rates2.rho",
             "deploy savings.rho",
+            "deploy thrift.rho",
             "call dev:0 savings save --arg pay=50",
+            "call dev:0 thrift save --arg pay=50",
             "call dev:0 rates close")) {
       passes(step);
       desk.awaitLaggards();
@@ -409,13 +457,15 @@ class AuditTest {
       assertThat(System.nanoTime() - deadline).as("it ends").isNegative();
     }
 
+    assertThat(passes("name dev:0 savings --json")).containsPattern("\"source\": ?\"matches");
     passes("call dev:0 savings withdraw");
+    // The names of its columns have gone with the upgrade's code.
+    assertThat(desk.run("call dev:0 thrift save --arg pay=5 --json").errorCode())
+        .isEqualTo("unchecked-code");
+    passes("call dev:0 thrift withdraw");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/earlier-upgrade-hides-a-flawed-callee.md",
-      withExceptions = AssertionError.class)
   void whatAnEarlierPlainUpgradeLeftRunningIsReviewed() throws IOException {
     Files.writeString(
         folder.resolve("pool.rho"),
@@ -443,6 +493,17 @@ class AuditTest {
     }
 
     assertThat(desk.run("deploy put.rho --key dev:9").err()).contains("Nothing was sent");
+
+    // One that has left nothing waiting is no longer held against the name.
+    Files.writeString(
+        folder.resolve("second.rho"),
+        next.formatted(
+            "import add from \"pool.rho\"", "add!(1, money) | for (_ <<- inbox) { Nil }"));
+    for (String step : List.of("pool", "first", "second", "third")) {
+      passes("deploy " + step + ".rho --key dev:10 --allow-faults");
+      desk.awaitLaggards();
+    }
+    passes("deploy put.rho --key dev:10");
   }
 
   @Test
@@ -587,6 +648,17 @@ class AuditTest {
     assertThat(desk.run("transfer 5 --to strike.json --json").errorCode())
         .isEqualTo("unbound-import");
     passes("transfer 5 --to idle.json");
+
+    Purse open = JsonValue.read(folder.resolve("strike.json"), PurseFile::fromJson);
+    Purse bound = JsonValue.read(folder.resolve("idle.json"), PurseFile::fromJson);
+    VerifiedProgram idle = BuiltProgram.load(folder.resolve("idle.rho"), Options.DEFAULT).program();
+    VerifiedProgram strike =
+        BuiltProgram.load(folder.resolve("strike.rho"), Options.DEFAULT).program();
+    assertThatThrownBy(() -> Draft.address(open)).hasMessageContaining("bound to a program");
+    assertThatThrownBy(() -> Draft.address(open, strike)).hasMessageContaining("has an import");
+    assertThatThrownBy(() -> Draft.address(open, idle)).hasMessageContaining("not bound to that");
+    assertThat(Draft.address(bound, idle))
+        .isEqualTo(Draft.address(TextForm.ADDRESS.format(bound.address())));
   }
 
   @Test

@@ -60,6 +60,7 @@ class FlawedCalleeTest {
             List.of(),
             Optional.empty(),
             Optional.empty(),
+            List.of(),
             Bytes.EMPTY,
             Optional.empty());
     Draft payment =
