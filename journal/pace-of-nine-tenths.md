@@ -27,7 +27,7 @@ Our first guess, that doors go by the median validator, was near but wrong: they
 | A slow member signs what a third have computed | [It weakens every receipt](bugs/needed-survivor-is-silent.md) |
 | **Validators sign their results as a slower machine would** | Chosen. Doors follow certificates already. The bound is each validator's own, and needs no estimate and no agreement |
 
-A member whose door has closed because it lags tells the others. Past a twentieth of the committee, and fully at a tenth, each adds up to a third to its time for a cut before it signs. `Restraint.java` has the bounds. Meanwhile retries get their own eighth, and more only from a core that is half idle.
+A member whose door has closed because it lags tells the others. Past a twentieth of the committee, and fully at a tenth, each adds up to a third to its time for a cut before it signs. `Restraint.java` has the bounds. Meanwhile retries get a sixteenth of the rate, and more only from a core that is half idle.
 
 **It is tied to shedding on purpose.** On noisy hosts a fifth have trailed at a load that the quorum carried whole. Waiting for them would have turned users away, and liars could have done that to any network that is over three quarters full. So a validator adds at most half of the share of new deployments that its door is shedding already.
 

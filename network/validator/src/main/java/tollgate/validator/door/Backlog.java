@@ -138,7 +138,7 @@ final class Backlog {
    * <p>A network that is full but has no queue is still a fifth slower. That is worth the few
    * seconds in which it serves a burst whole. What an overload has left would fill it until their
    * windows closed, so those get half as much. Nor may they fill it at the cost of slower members:
-   * while too many of those fall behind, retries get only their own part and an easy core's time.
+   * while too many of those fall behind, retries get only half their part, and an easy core's time.
    *
    * @param checking the cost of the retries that this door is checking. Other doors are taken to
    *     have as many, or all would let a crowd in before the first of it had entered
@@ -153,7 +153,8 @@ final class Backlog {
     if (!load.isEasy(0)) {
       micros -= (long) (stragglersExcess * micros);
     }
-    return ourRetries.get(clock.nowMicros()) + checking < load.room() * OWN_PART / lanes
+    double ownPart = OWN_PART * (1 - stragglersExcess / 2);
+    return ourRetries.get(clock.nowMicros()) + checking < load.room() * ownPart / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
             < load.doneIn(spell() == Spell.OVERLOAD ? micros / 2 : micros);
   }

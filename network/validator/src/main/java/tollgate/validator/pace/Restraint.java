@@ -35,6 +35,8 @@ public final class Restraint {
   private long dueMicros = Long.MIN_VALUE;
 
   /**
+   * Sets how much slower to go.
+   *
    * @param excess from 0 while few are being left behind, to 1 once too many are
    * @param shedShare of the new deployments at our door
    */

@@ -84,6 +84,23 @@ class OverloadTest {
     assertThat(backlog.hasRoomForRetries(0)).isEqualTo(may);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 95, 8, true", "1, 95, 12, false", "1, 95, 20, true", "1, 30, 8, true"})
+  void whileMembersLagRetriesGetASixteenthAndTheTimeOfAnEasyCore(
+      int excess, int busyMs, int oneIn, boolean may) {
+    World world = new World(1);
+    Backlog backlog = new Backlog(new Clock(new FakeLoop(world)), 1);
+    for (int tenth = 0; tenth < 100; tenth++) {
+      world.runFor(SECOND / 10);
+      backlog.load.onRun(world.nowMicros() - 1_000L * busyMs);
+      backlog.onCertified(100_000, true, 200_000);
+    }
+    backlog.onStragglers(excess);
+    backlog.onRetry((long) backlog.load.room() / oneIn);
+
+    assertThat(backlog.hasRoomForRetries(0)).isEqualTo(may);
+  }
+
   @Test
   void retriesDoNotStandBehindAFlood() {
     Gate gate = loneGate();
