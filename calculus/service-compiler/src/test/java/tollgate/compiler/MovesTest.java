@@ -205,7 +205,7 @@ class MovesTest {
           true | let n = count(pay) / 100; if (n > 0) { deposit(pay.split(n) else (), owner) }; FEE
           """)
   void noLaterPaymentHidesASkippedPrice(boolean isSound, String code) {
-    assertSale(isSound, code);
+    assertSale(isSound, code, "");
   }
 
   @Test
@@ -271,11 +271,12 @@ class MovesTest {
         private method first(pay: Stack, t: Int) { try last(pay) at t else abort "no" }""");
   }
 
+  /** These are errors, which no leave to allow faults lets through. */
   private static void assertSale(boolean isSound, String code) {
-    assertSale(isSound, code, "");
+    assertThat(assertSale(isSound, code, "") instanceof Compilation.Compiled).isEqualTo(isSound);
   }
 
-  private static void assertSale(boolean isSound, String code, String method) {
+  private static Compilation assertSale(boolean isSound, String code, String method) {
     String source =
         """
         purse owner
@@ -298,12 +299,14 @@ class MovesTest {
             .formatted(code, method)
             .replace("PRICE", "deposit(pay.split(100) else abort \"no\", owner)")
             .replace("FEE", "deposit(pay.split(1) else abort \"no\", owner)");
+    Compilation result = Sources.compile(source);
     List<Diagnostic> errors =
-        switch (Sources.compile(source)) {
+        switch (result) {
           case Compilation.Failed it -> it.errors();
           case Compilation.Compiled it -> it.faults();
         };
     assertThat(errors.isEmpty() ? "sound" : errors.getFirst().message())
         .contains(isSound ? "sound" : "go back to its home");
+    return result;
   }
 }

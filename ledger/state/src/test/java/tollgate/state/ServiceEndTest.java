@@ -263,11 +263,14 @@ class ServiceEndTest {
           private method batch() {
             batch() at now() + 100_000 from fuel else {
               endAt(1_500_000)
-              batch() at now() + 100_000 from fuel else { if (now() < 1_500_000) { emit("lost") } }
+              batch() at now() + 100_000 from fuel else { if (WHEN) { emit("lost") } }
             }
           }
         }""";
-    assertThat(eventsAfterAPause(service, 1_011_000)).isZero();
+    assertThat(eventsAfterAPause(service.replace("WHEN", "now() < 1_500_000"), 1_011_000)).isZero();
+    assertThat(eventsAfterAPause(service.replace("WHEN", "now() > 0"), 1_011_000))
+        .as("the else of the timer that the end cuts off")
+        .isOne();
   }
 
   private static long elsesOfALatePayroll(String timers) {
