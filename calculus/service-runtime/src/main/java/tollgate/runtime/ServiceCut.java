@@ -397,6 +397,8 @@ public final class ServiceCut {
     estatesOnTheWay.forEach(it -> estates.add(it, timeMs));
     if (has(OpenEstates.NEED_NO_CALL)) {
       List<Hash> addresses = new ArrayList<>(filled);
+      // One that was emptied may have been paid again since.
+      collected.stream().sorted().forEach(addresses::add);
       assets.forEachChanged(
           before -> {
             if (before.isEmpty()) {

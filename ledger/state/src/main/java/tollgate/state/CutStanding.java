@@ -292,12 +292,14 @@ final class CutStanding implements LedgerView<Candidate> {
   /** Whether it keeps its place behind a publisher that an earlier cut queued. */
   private boolean follows(Hash pin, Candidate importer) {
     FinalQueue.Place publisher = books.queue().placeOf(pin);
-    // Each such step takes a cut, so a chain of them must not hold its line up for long.
+    // Each such step takes a cut, so a chain of them must not hold others' lines up for long.
     return lineup != null
         && publisher != null
         && publisher.isKept()
         && publisher.arrival().timeMs() < lineup.timeOf(importer)
-        && (lineup.isBehind(importer) || timeMs - lineup.timeOf(importer) < FOLLOW_MS_MAX);
+        && (lineup.isBehind(importer)
+            || lineup.linesOf(importer).equals(List.of(pin))
+            || timeMs - lineup.timeOf(importer) < FOLLOW_MS_MAX);
   }
 
   @Override

@@ -53,6 +53,7 @@ final class RunInOrder {
   Outcome run(Workers workers) {
     int end = merged.end();
     long priorTicks = merged.priorTicks(end);
+    putOffShortfalls();
     BitSet accepted = new BitSet();
     for (int position = 0; position < order.size(); position++) {
       Ruling ruling = rulings.get(position);
@@ -75,6 +76,24 @@ final class RunInOrder {
     leaveUnstarted(plain, open);
     enact();
     return open.close(verdicts.idsToKeep(), verdicts::wasOpen);
+  }
+
+  /** One that had waited for funds with no place, and now has them, may pay a later one. */
+  private void putOffShortfalls() {
+    long firstMs = Long.MAX_VALUE;
+    for (int position = 0; books.queue().size() > 0 && position < order.size(); position++) {
+      Candidate.Wait waited = order.get(position).waited();
+      if (waited.isQueued() && rulings.get(position) == Ruling.Plain.ACCEPT) {
+        firstMs = Math.min(firstMs, waited.sinceMs());
+      }
+    }
+    for (int position = 0; firstMs < Long.MAX_VALUE && position < order.size(); position++) {
+      if (rulings.get(position) instanceof Ruling.Refuse(Refusal why)
+          && (why instanceof Refusal.ShortOfFunds || why instanceof Refusal.ShortOfAsset)
+          && firstMs < order.get(position).waited().sinceMs()) {
+        rulings.set(position, Ruling.Plain.CROWDED_OUT);
+      }
+    }
   }
 
   /**

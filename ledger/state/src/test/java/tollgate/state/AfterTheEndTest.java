@@ -39,6 +39,18 @@ class AfterTheEndTest {
   }
 
   @Test
+  void norDoesOneInTheCutInWhichItGoes() {
+    Data to = new Data.Blob(Bytes.wrap(stall("stall").toBytes()));
+    exchange.nowMs = 1_009_800;
+    for (int cuts = 0; cuts < 12; cuts++) {
+      exchange.cut(exchange.deploy(1, Exchange.example("transfer.rho"), to, new Data.Int(5)));
+    }
+    exchange.runOut();
+
+    assertThat(exchange.money(0)).isEqualTo(Exchange.MONEY + 60);
+  }
+
+  @Test
   void norDoesOneInAnAsset() {
     Published bank = bank();
     Hash stall = stall("stall");

@@ -252,6 +252,20 @@ class EarmarksTest {
   }
 
   @Test
+  void andForWhatThatOnePaysOn() {
+    behindAFlood("mill.bid(draw(wallet, %d))".formatted(MONEY));
+    List<Entry> chain =
+        List.of(
+            exchange.transfer(0, 3, 2 * MONEY),
+            exchange.transfer(3, 4, 3 * MONEY),
+            exchange.transfer(4, 5, 4 * MONEY));
+    chain.forEach(exchange::cut);
+    exchange.settle();
+
+    assertThat(chain).extracting(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
   void aDrawStaysBehindAQueuedFreeze() {
     Published other = takerOfCoins();
     behindAFlood("mill.block(wallet)");

@@ -175,6 +175,21 @@ class WaitingTest {
   }
 
   @Test
+  void aCallKeepsItsTimeHoweverLongItsServiceIsQueued() {
+    Published shop = story.draft("shop", "ends by 1_010_000 to owner { method look() { } }");
+    List<Entry> crowd = many(300, _ -> exchange.deploy(0, EmptyBlock.PROGRAM, it -> it));
+    crowd.add(shop.entry());
+    exchange.cutOf(List.of(crowd));
+    Entry call = story.block(1, "shop.look()", shop);
+    exchange.cut(call);
+    assertThat(exchange.isAnswered(shop.entry())).isFalse();
+    exchange.nowMs += 20_000;
+    exchange.settle();
+
+    assertThat(exchange.fate(call)).isEqualTo("EXECUTED");
+  }
+
+  @Test
   void norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway() {
     String members =
         "ends never upgradable by owner after 1000 { method look() { emit(now()) } %s }";
