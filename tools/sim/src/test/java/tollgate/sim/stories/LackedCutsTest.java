@@ -20,6 +20,7 @@ import tollgate.validator.Settings;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.feed.FeedPage;
+import tollgate.validator.metrics.Count;
 
 /** However a validator came to lack the cuts of its receipts, it fetches them. */
 final class LackedCutsTest {
@@ -68,8 +69,16 @@ final class LackedCutsTest {
     Machine wiped = rig.at(3);
     wiped.wipe(0);
     wiped.start();
-    wiped.loop().setJobMicros(by -> by == Loop.Worker.CHECK ? 3 * SECOND : 100);
+    rig.payMicros = SECOND / 20;
+    rig.await("it fetches", () -> wiped.validator().metrics().of(Count.SNAPSHOTS_FETCHED) > 0);
+    // The leap is due before the blocks of any cut are checked.
+    wiped.loop().setJobMicros(by -> by == Loop.Worker.CHECK ? 2 * SECOND : 100);
+    rig.world.runFor(SECOND);
+    // It trails on, and so keeps its first receipts well before it fetches older ones.
+    wiped.loop().setJobMicros(by -> by == Loop.Worker.EXECUTE ? 700_000 : 100);
     rig.await("it leaps", wiped::hasLeapt);
+    wiped.loop().setJobMicros(by -> by == Loop.Worker.EXECUTE ? 50_000 : 100);
+    rig.world.runFor(3 * SECOND);
     wiped.loop().setJobMicros(_ -> 100);
 
     assertThat(rig.world.runUntil(() -> told(wiped) == Phase.READY, 15 * SECOND)).isTrue();

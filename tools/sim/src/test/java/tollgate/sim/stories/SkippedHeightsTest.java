@@ -10,11 +10,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
+import tollgate.host.Loop;
 import tollgate.protocol.CommitteeChange;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.IntentSearch;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.metrics.Count;
 
 /** Leaps lose no receipt and strand no one, with default settings and every disk whole. */
 final class SkippedHeightsTest {
@@ -65,6 +68,31 @@ final class SkippedHeightsTest {
     rig.await("it is ready", () -> LackedCutsTest.told(rig.at(0)) == Phase.READY);
     assertThat(LackedCutsTest.findingsAt(rig, rig.at(0), ids))
         .hasOnlyElementsOfType(IntentSearch.Found.class);
+  }
+
+  /** In this rig no one fetches skipped cuts. */
+  @ParameterizedTest
+  @ValueSource(longs = {1})
+  void norDoesOneThatFetchesASnapshotDropThem(long seed) {
+    Rig rig =
+        new Rig(seed, 4, Settings.STANDARD.withSnapshotIntervalMs(3_600_000)).withLeaps(false);
+    rig.payFor(8);
+    List<Hash> ids = rig.saved.reversed().stream().limit(20).map(it -> it.receipt().id()).toList();
+    rig.member(0).losePower();
+    rig.payFor(2);
+    rig.start(0);
+    rig.member(0).loop().setJobMicros(by -> by == Loop.Worker.EXECUTE ? 200_000 : 100);
+    rig.await("it fetches", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+    rig.member(0).loop().setJobMicros(_ -> 100);
+    rig.awaitReady(0);
+
+    Answer<IntentSearch.Findings> answer = rig.result(it -> rig.at(0).intents(ids, it));
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            Answer.Given.class,
+            it ->
+                assertThat(((IntentSearch.Findings) it.value()).byId().values())
+                    .hasOnlyElementsOfType(IntentSearch.Found.class));
   }
 
   private static EpochRig afterThreeHaveLostPowerAndLeapt(long seed) {
