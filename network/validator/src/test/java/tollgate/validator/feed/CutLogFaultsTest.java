@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,21 @@ class CutLogFaultsTest extends StoreFaults {
         assertThat(log.read(height, height)).containsExactly(all.get(height));
       }
     }
+  }
+
+  @Test
+  void cutsThatFillPartOfAGapAreDurableAtOnce() {
+    MemoryDisk disk = new MemoryDisk();
+    CutLog before = new CutLog(disk, /* isArchive= */ true, _ -> false);
+    before.append(51, all.subList(51, 61));
+    before.sync();
+    before.fill(new CutFile.Chunk(1, all.subList(1, 11)));
+
+    disk.losePower(new Random(1));
+
+    CutLog log = new CutLog(disk, /* isArchive= */ true, _ -> false);
+    log.survey();
+    assertThat(log.lacks().gaps()).containsExactly(new Gap(11, 50));
   }
 
   private CutLog afterOneBadBit(boolean isArchive) {
