@@ -35,16 +35,19 @@ A member whose door has closed because it lags tells the others. Past a twentiet
 
 In the simulator, with the spread of speeds of that run and clients that fail over. A load of 1 stands for its 10,000 a second. One seed each.
 
-| Validators | | Not ready in 28 s of twice the load | Carried at its end | In the 8 s after: not ready; median wait, ms |
+| Validators | | The most not ready: in 28 s of twice the load; in the 20 s after | Carried, from its 8th second | Median wait 8 to 12 s after, ms |
 |---|---|---|---|---|
-| 20 | Before | 4, and rising | 1.36 | 5; 1,045 |
-| | Now | 1 | 1.03 | 1; 643 to 689 |
-| 40 | Before | 10, and rising | 1.35 | 9 |
-| | Now | 3 | 1.13 | 3 |
+| 20 | Before | 4; 5, when the run was stopped after 8 s | 1.36 | Not run. It was 1,042 just before |
+| | Now | 2; 2 | 1.11 | 651 |
+| 40 | Before | 10; 10 | 1.36 | 920 |
+| | Now | 4; 4 | 1.11 | 666 |
 
-One in each was too slow for the usual load, when the median wait was about 490. With 40 the load was so small that a door's least room held two seconds of it, so those waits say nothing.
+So it holds them to a tenth, with no margin. One in each was too slow for the usual load, when the median wait was about 480. While retries last, the wait stays a third above that.
 
-**What it costs.** An overload of uneven machines carries a sixth to a quarter less, and what it has shed is served later or expires.
+**On four real validators** of one core, each half taken by another process, results were held back in an overload, and both audits were clean. With the slowest a fifth slower it stayed ready through the 20 s that were watched. In a second run it was fully busy before the overload, and was not ready for 30 s, against 15 on 0.8.0. Rates swung twofold within each of those runs, so they show no gain.
+They did show that the slowest put its own results off by the whole 2 s, and was still late 10 s afterwards. A wait can now pass the age of the oldest uncertified result by only 0.4 s. With no such margin it could not grow where votes are quick, and the test failed.
+
+**What it costs.** An overload of uneven machines carries about a fifth less, and a quarter at most, even where those who lag are too slow to be helped. What it has shed is served later or expires.
 
 **A wrong turn.** The first build changed nothing in the simulator, which charges for a job after it has run. The time for a cut now ends when the loop hears of it, which is also when it could be signed.
 

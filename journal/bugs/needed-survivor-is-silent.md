@@ -20,4 +20,4 @@
 | It leaps to what 102 have signed, and signs what it runs from there | The same one step later, since each checkpoint speaks for all before it |
 | Short receipts carry the users, and it follows by leaps | A leap needs a full certificate ahead of it, and there is none without this very validator. So it would fall behind without bound, while the others held every uncertified cut in memory, in no history and no snapshot |
 
-So what can be asked is that the network carries what that survivor can run. In the last run on 300 it ran cuts nearly all of the time: about nine a second, at 109 ms each. The waits of over 20 s during the return were those of deployments that had been shed, and were served as retries.
+So what can be asked is that the network carries what that survivor can run. In the last run on 300 it ran cuts nearly all of the time: about nine a second, at 109 ms each. With 19 simulated validators of uneven speeds, six of them killed, the network carried 0.88 to 0.89 of the load from the fifth second on, and more during their return. The slowest could run 0.89. We take the waits of over 20 s during the real return for those of deployments that had been shed, and were served as retries.
