@@ -17,7 +17,7 @@ The archive's survey, scrub, rescue and filler now run on every node, and the vo
 | And a short disk? | It fetches only with four times the margin at which cuts go, so it does not fetch and delete in turn | Raising the floor: cuts would not come back with the room |
 | A gap that all deny | Anyone but an archive asks again after ten minutes | Ten seconds, as archives do: 300 validators would ask each other for ever, and each request made its server keep recent cuts in memory |
 
-These were judged by argument, and not built side by side.
+These were judged by argument, and not built side by side. The rest after each page [has since gone](returns-at-full-load.md#filling).
 
 ## What it costs
 

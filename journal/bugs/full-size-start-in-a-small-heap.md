@@ -22,3 +22,5 @@ The time between the two is the check of the state on the disk. `Scrubber` rests
 In the first start, collections left at most 643 MiB, none ran out of room, and the process reached 932 MiB. After the third, 45 s at 833 a second left none unserved.
 
 The lost run had four validators on a shared machine, and may have been this. Without its logs that cannot be shown.
+
+**Under load,** one of four with 20 million purses in 1 GiB served 29 s after its start, and the check ended 31 s later. Again nothing hung. `devnet up` still waits for the check, since scripts take the next validator down once it returns.

@@ -40,3 +40,5 @@ On four validators of one core at 80% of the limit (`load/return-at-80-percent`)
 
 **Since then** [a return fetches less, and compiles sooner](../coming-back.md). On four validators of one core at 6,400 a second, a wiped one served after 42 s, where it had taken 51. A second model tester saw returns take 17 to 43 s, on shared cores at 2,400 a second. The run of 90 s was not repeated.
 On 300 real validators at 10,000 a second, 74 of 75 served within 60 s, and one took 171. So it stays open for machines that can only just keep up.
+
+**In 0.9.0** [a wiped one builds no genesis, and a large ledger leaps further](../returns-at-full-load.md). Here a wiped one served after 26 s where it had taken 38, and one with 20 million purses in 1 GiB after 29 s, where it had not in 65. The warm-up is as it was.

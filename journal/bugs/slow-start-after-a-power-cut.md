@@ -10,4 +10,4 @@
 
 **Cause.** Each validator runs about 70 cuts again in cold code, and then retries flood the doors.
 
-**To try.** Apply logged changes without running cuts again, and open the doors gradually.
+**Fixed in part.** A restart point now comes after each 10,000 receipts, so a start runs about a second of full load again. [On four validators](../returns-at-full-load.md#a-power-cut-everywhere) the silence fell from 21 to 26 s to 15 to 20.

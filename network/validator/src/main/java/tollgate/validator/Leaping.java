@@ -109,9 +109,12 @@ final class Leaping implements Leaper.Patient {
             .map(StorageUse::usedBytes)
             .or(() -> epoch.recovery.openingToLeap().map(Snapshot::loggedBytes))
             .orElse(0L);
-    return stateBytes < cacheBytes / 2
-        ? Integer.MAX_VALUE
-        : Math.clamp(cacheBytes / CACHE_BYTES_PER_CHANGED_BYTE, 1 << 20, Integer.MAX_VALUE);
+    long heldBytes =
+        stateBytes < cacheBytes / 2
+            ? Integer.MAX_VALUE
+            : Math.max(cacheBytes / CACHE_BYTES_PER_CHANGED_BYTE, 1 << 20);
+    long writtenBytes = lasting.keeper().history.ration().bytesAtOnce();
+    return Math.clamp(Math.min(heldBytes, writtenBytes), 0, Integer.MAX_VALUE);
   }
 
   /** A jump that is due goes first, or a slow disk could put it off for ever. */

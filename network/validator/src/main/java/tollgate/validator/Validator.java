@@ -422,7 +422,7 @@ public final class Validator implements Network.Receiver {
         || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND
         || (isFollower() && FeedPage.isFrame(frame))) {
       // One whose disk cannot keep up is as if cut off, and catches up in the same way.
-      if (keeper.history.ration().takesCuts() && !readiness.isDiskStuck()) {
+      if (keeper.history.ration().takesFrame(frame.length) && !readiness.isDiskStuck()) {
         ordering().onFrame(peer, frame);
       }
     } else if (!isFollower() && (FeedPage.isFrame(frame) || FeedRequest.isFrame(frame))) {

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.validator.pace.DecayingSum;
 
 /**
  * Keeps a validator from filling its disk, without pruning what is promised. Its files grow freely
@@ -54,6 +55,7 @@ public final class Ration {
 
   private final Loop loop;
   private final DebtNote note;
+  private final DecayingSum offeredBytes = new DecayingSum(2 * BURST_MICROS);
 
   /** What the last run owed, until this one has measured the disk. */
   private DebtNote.Debts inherited = DebtNote.Debts.NONE;
@@ -141,6 +143,23 @@ public final class Ration {
     return !isUnmeasured()
         && debt() <= 4.0 * usage.freeBytes
         && historyDebtBytes <= Math.max(usage.freeBytes / 2.0, 2.0 * usage.spareBytes());
+  }
+
+  /**
+   * The same for a frame of so many bytes. A backlog comes faster than the disk is measured, so one
+   * that is deep in debt takes nothing while more comes in seconds than {@link #bytesAtOnce}.
+   */
+  public boolean takesFrame(int bytes) {
+    if (!isDeepInDebt()) {
+      return takesCuts();
+    }
+    offeredBytes.add(bytes, loop.nowMicros());
+    return takesCuts() && offeredBytes.get(loop.nowMicros()) <= bytesAtOnce();
+  }
+
+  /** How much of blocks or changes there is room for. Each byte is written to several files. */
+  public long bytesAtOnce() {
+    return usage.freeBytes / 8;
   }
 
   boolean mayFetchOld() {

@@ -58,7 +58,7 @@ public final class Leaper {
 
     long executedHeight();
 
-    /** How many bytes of changes there is memory to try out. */
+    /** How many bytes of changes there is room for, in memory and on the disk. */
     int changesBytesMax();
 
     /** Whether a leap to a height may be made just now. If not, it is asked again at each tick. */

@@ -78,6 +78,25 @@ class SmallDiskTest {
     rig.assertHasAllSaved(3);
   }
 
+  /** Its debt drains, and it then finds far more waiting than it has room for. */
+  @Test
+  void norDoesItFillItsDiskWithTheBacklog() {
+    rig.payFor(1);
+    MemoryDisk disk = rig.member(3).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + (2 << 20));
+    for (int i = 0; i < 90; i++) {
+      Bytes large =
+          prove("new out(`rho:io:stdout`) in { out!(\"%s\") }".formatted(i + "x".repeat(20_000)));
+      isAdmitted(i % 3, rig.deployments.run(large, i, rig.window(30_000)));
+      rig.world.runFor(SECOND / 4);
+      assertThat(disk.freeBytes()).isPositive();
+    }
+
+    long height = rig.at(0).executedHeight();
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    rig.await("it is back", () -> rig.at(3).isReady() && rig.at(3).executedHeight() > height);
+  }
+
   @Test
   void aLoneValidatorsLongRunsWaitForRoom() {
     Rig lone = new Rig(1, 1, Rig.SETTINGS);
