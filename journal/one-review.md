@@ -22,7 +22,9 @@ Java also refuses to sign where it knows already: after `ServiceMethod.find`, if
 **How often.** A verdict on a pin stands until the code behind it can change: for good if nothing that it reaches can be upgraded, else until the shortest notice could have run out, and for a second if there is none. A program's source is proved once, however many contracts run it.
 So a call to a known contract costs one look in a map. `tollgate load` calls only what it deploys, a new service for each lot, and waives the review.
 
-**Its fate.** One that is withheld is `unknown`, with the flaw as its reason, or has its receipt if a copy has run. `invalid` would be false, since another can send those bytes, and it invites a second payment. A new kind of fate would break every `switch`.
+A review is of the code that runs as the call is sent. An upgrade can still come before the call runs, with no notice at any moment. Only the notice protects against an upgrader.
+
+**Its fate.** One that is withheld is `unknown`, with the flaw as its reason, or has its receipt if a copy has run or is queued. `invalid` would be false, since another can send those bytes, and it invites a second payment. A new kind of fate would break every `switch`.
 
 | For TypeScript | Why not, or why |
 |---|---|

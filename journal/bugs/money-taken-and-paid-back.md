@@ -13,4 +13,4 @@
 
 **Cost.** An exchange should give no contract money from a purse by which it credits deposits.
 
-**Weighed in 0.9.0.** The review could refuse a contract that gives its caller's money another home, but every shop does. And to credit only payments that their payer signed would drop every true payout of a service, such as an escrow's.
+**Weighed in 0.9.0.** The review could refuse a contract that gives its caller's money another home, but every shop does. And to credit only payments that their payer signed would drop every true payout of a service, such as an escrow's. Nor would a receipt that says more help: it already names the customer as the payer, which is true, and the earlier one shows the 5,000 going to that customer.

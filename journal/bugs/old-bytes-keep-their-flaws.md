@@ -30,4 +30,4 @@ Making a second look-up, or a passing call, wait for every entry in hand lets tw
 **The same holds for 0.7.0's contracts.** [A split's `else ()`](empty-else-waives-a-price.md) still sells for 99 what costs 100. [A total](turnover-overflows.md) that a stranger has driven up still overflows a product, and the seller gets none of the pot.
 Those two tests build such sources with today's compiler, with its checks off, and deploy them under rules 7.
 
-**Done in 0.9.0.** [Neither library pays](libraries-pay-a-flawed-contract.md) a running contract that the command would refuse.
+**Done in 0.9.0.** [Neither library pays](libraries-pay-a-flawed-contract.md) a running contract that the command would refuse. The review refuses each of the four kinds above: the stranger (`OldBytesTest`), the split (`FlawedCalleeTest`), the total (`OldFlawsTest`), and, when we ran it on them, the two contracts of `PassedCallsTest` whose entries can be taken.

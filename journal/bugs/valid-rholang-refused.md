@@ -28,4 +28,5 @@ Our guess about versions was wrong: an answer's toll could always depend on its 
 | A long loop that sends on a computed name, though no one listens | [The merge](deadline-beats-a-call-on-an-open-name.md) | The send first, or the loop in several deployments |
 
 **Narrower in 0.9.0.** An innermost loop over a written list of up to 16 items is followed turn by turn, so a test can cover its splits.
+A name that a `union` with a written map puts under a key is known to be the program's own. `bindings`, and the review of a `from` file, judge a source as running code, so the rules for new sources alone do not stop them.
 The timer's `else` was left: an end begins at its latest, so if every `endAt` moves it later, none does anything. Once one moves it earlier, as `on start` may, a timer can be dropped and the refusal is right.

@@ -3,6 +3,7 @@ package tollgate.prover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.compiler.Compilation;
@@ -36,5 +37,20 @@ class OldFlawsTest {
 
     assertThat(Inspection.objectionToBuilt(running, Map.of()).map(Unproved::code))
         .contains("dropped-else");
+  }
+
+  @Test
+  void soDoesATotalThatAStrangerCanDriveUp() {
+    String source =
+        """
+        new pass, state, bell in {
+          publish pass | state!(0, draw(payer, 500)) | bell!() at 1500000 |
+          contract pass(@m: Stack) = { for (@n, @pot <- state) { state!(n + count(m), pot) } } |
+          for (<- bell) { for (@n, @pot <- state) { emit(n * 300 / 10000) | deposit(pot, deployer()) } }
+        }""";
+    var running = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow().program();
+
+    assertThat(Inspection.clearance(running, Map.of(), 1L << 50, 0).objection().map(Unproved::code))
+        .contains("caller-can-fault");
   }
 }

@@ -13,6 +13,7 @@ import tollgate.compiler.Outline;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.Inspection;
 import tollgate.schema.Json;
+import tollgate.schema.TextFile;
 
 @Command(
     name = "bindings",
@@ -32,6 +33,9 @@ final class BindingsCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     try (var _ = target) {
+      // The service may run already, so the rules for new sources alone do not apply.
+      boolean allowsFaults = linking.proving.allowsFaults;
+      linking.proving.allowsFaults = true;
       BuiltProgram built = linking.load(file, target, null);
       VerifiedProgram program = built.program();
       Outline outline =
@@ -40,6 +44,13 @@ final class BindingsCommand implements Action {
                   () ->
                       Failure.of(
                           "no-service", file + " has no service. Give the file that declares one"));
+      if (!allowsFaults && !BuiltProgram.isIn(file)) {
+        Inspection.objectionToBuilt(program, linking.imported(built, target), TextFile.read(file))
+            .ifPresent(
+                why -> {
+                  throw Flaws.failureOf(why).explained(why.advice());
+                });
+      }
       Reviewed reviewed =
           new Reviewed().withBuilt(built, file, Reviewed.anywhere(built), linking, target);
       String module = TypeScriptBindings.of(program.hash(), outline, reviewed.toJson());

@@ -173,7 +173,8 @@ final class Reviewed {
   private Optional<VerifiedProgram> addSource(Path file) {
     if (files.putIfAbsent(file, Optional.empty()) == null) {
       try {
-        BuiltProgram built = BuiltProgram.load(file, Options.DEFAULT);
+        // It is judged below, as the running code that it stands for would be.
+        BuiltProgram built = BuiltProgram.load(file, Options.DEFAULT.allowingFaults());
         add(built, file, anywhere(built), Map.of());
         files.put(file, Optional.of(built.program()));
       } catch (Failure | IOException _) {

@@ -662,6 +662,27 @@ class AuditTest {
   }
 
   @Test
+  void bindingsAreWrittenForWhatOnlyANewSourceIsRefusedFor() throws IOException {
+    String sale =
+        """
+        purse owner
+        service "fee" ends never {
+          cell sold: Nat
+          method buy(pay: Stack) { sold += 1; %s; deposit(pay, caller()) }
+        }""";
+    Files.writeString(
+        folder.resolve("fee.rho"),
+        sale.formatted("if (count(pay) >= 100) { deposit(pay.upTo(100), owner) }"));
+    Files.writeString(
+        folder.resolve("waiver.rho"), sale.formatted("deposit(pay.split(100) else (), owner)"));
+
+    assertThat(desk.run("prove fee.rho").exitCode()).isNotZero();
+    assertThat(passes("bindings fee.rho --typescript")).contains("needsNoNotice");
+    assertThat(desk.run("bindings waiver.rho --typescript --json").errorCode())
+        .isEqualTo("stack-misuse");
+  }
+
+  @Test
   void buildRefusesAnImportThatTheProgramDoesNotHave() {
     assertThat(desk.run("build front.json --import pai=dev:0 --out typo.json").err())
         .contains("has no import pai");
