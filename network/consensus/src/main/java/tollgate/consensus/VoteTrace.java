@@ -19,7 +19,7 @@ public interface VoteTrace {
         public void write(Note note) {}
       };
 
-  /** The key's last vote, and a {@linkplain Consensus#passedMs passed time}. */
+  /** The key's last vote, and a {@linkplain Clocks#passedMs passed time}. */
   record Note(long epoch, Ballot vote, long passedMs) {}
 
   /** The last note, with what the machine's monotonic clock has added to its time since. */
