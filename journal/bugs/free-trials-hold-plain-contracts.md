@@ -13,4 +13,4 @@
 
 The test that was expected to fail demanded a wait of under three cuts. That was wrong: the same calls hold the line as long if they succeed, and must. The test now demands the payment, and still a wait of under 12.
 
-**Left,** by reading. It pays no more than its own fuel, so steps that a contract has prepaid are undone for nothing.
+**Left.** It pays no more than its own fuel, so steps that a contract has prepaid are undone for nothing. A model tester had 120 such trials pay 20 tokens each, against 13,725, and a close wait 2 cuts behind them.

@@ -82,8 +82,11 @@ final class CutRun {
     if (lineup != null && books.queue().size() > 0) {
       order.replaceAll(it -> standing.earmarks().withinItsMeans(it, books.machine().tariff()));
     }
-    List<Ruling> rulings =
-        allowances.explained(draws.explained(Merge.judge(order, cut.timeMs(), standing)));
+    List<Ruling> judged =
+        keepsOrder
+            ? KeysFirst.judge(order, cut.timeMs(), standing)
+            : Merge.judge(order, cut.timeMs(), standing);
+    List<Ruling> rulings = allowances.explained(draws.explained(judged));
     Merged merged =
         new Merged(
             books,

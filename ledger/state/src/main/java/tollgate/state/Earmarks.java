@@ -32,9 +32,6 @@ final class Earmarks {
   /** The part of that which is for those that it has told to wait. */
   private final Map<Hash, Long> awaited = new HashMap<>();
 
-  /** The whole demands that it has accepted, though the cut may have no time for them. */
-  private final Map<Hash, Long> accepted = new HashMap<>();
-
   private final Set<Hash> repriced = new HashSet<>();
 
   Earmarks(FinalQueue queue, ToLongFunction<Hash> balances) {
@@ -90,7 +87,7 @@ final class Earmarks {
     long balance = balances.applyAsLong(payer);
     return bind(change.call())
         ? beyondItsOwn(change, 0) > balance - spokenFor(payer)
-        : change.demand().tokens(0) > balance - accepted.getOrDefault(payer, 0L);
+        : change.demand().tokens(0) > balance;
   }
 
   /** Whether it would need what others wait to spend. */
@@ -134,10 +131,6 @@ final class Earmarks {
 
   void onAccepted(Candidate candidate) {
     addTo(taken, candidate);
-    Demand demand = candidate.demand();
-    for (int part = 0; queue.size() > 0 && part < demand.size(); part++) {
-      accepted.merge(demand.purse(part), demand.tokens(part), Long::sum);
-    }
   }
 
   /** For one that its purses cover, and that waits for something earlier. */

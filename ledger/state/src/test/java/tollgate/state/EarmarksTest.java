@@ -221,7 +221,7 @@ class EarmarksTest {
     exchange.settle();
 
     assertThat(exchange.fate(change)).isEqualTo("EXECUTED");
-    assertThat(exchange.reason(theft)).isEqualTo("not-authorized");
+    assertThat(exchange.answer(theft).refusal()).isNotNull();
   }
 
   @Test

@@ -22,6 +22,7 @@ import tollgate.protocol.Intent;
 import tollgate.protocol.KeyLimits;
 import tollgate.protocol.Owner;
 import tollgate.protocol.Owners;
+import tollgate.protocol.Purse;
 import tollgate.protocol.Role;
 
 /**
@@ -57,6 +58,37 @@ class RecoveryTest {
     assertRuns(payment(next.keys()));
     assertThat(exchange.ledger.proveOwners(FIRST.address()).owners().orElseThrow().limited())
         .isEmpty();
+  }
+
+  /** Each payment needs the whole purse and pays it back, so one runs in a cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 290})
+  void delayedCallsOnItsPurseDoNotHoldACancelOff(int count) {
+    assertRuns(byOwners(FIRST, GUARDED));
+    assertRuns(proposal(NEXT, 2, 3));
+    exchange.nowMs += DELAY_MS - 1_000;
+    Purse wallet = Exchange.wallet(FIRM);
+    long all = exchange.ledger.balance(wallet.address());
+    exchange.cutOf(
+        List.of(
+            IntStream.range(0, count)
+                .mapToObj(
+                    _ ->
+                        Resigning.with(
+                            exchange.transfer(FIRM, FIRM, all),
+                            it -> it.approvedBy(FIRST.name(), FIRST.keys())))
+                .toList()));
+    CheckedCut.Entry cancel =
+        Resigning.with(
+            exchange.deployFrom(wallet, FIRM, EmptyBlock.PROGRAM, it -> it),
+            it -> it.approvedBy(FIRST.name(), GUARDED.keys()).changingTo(GUARDED.renewed()));
+    exchange.cut(cancel);
+    exchange.nowMs += 1_000;
+    exchange.cut(finish(NEXT));
+    exchange.settle();
+
+    assertThat(exchange.fate(cancel)).isEqualTo("EXECUTED");
+    assertThat(exchange.ledger.proveOwners(FIRST.address()).owners()).contains(GUARDED.renewed());
   }
 
   @Test
