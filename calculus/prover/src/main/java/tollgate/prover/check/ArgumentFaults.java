@@ -336,10 +336,10 @@ final class ArgumentFaults {
       return false;
     }
     int free = isFree(sides.getFirst()) ? 0 : 1;
+    List<Data> known = flow.literals(List.of(sides.get(1 - free)));
     if (!isFree(sides.get(free))
-        || !(flow.literals(List.of(sides.get(1 - free))) instanceof List<Data> known
-            && known.size() == 1
-            && known.getFirst() instanceof Data.Int(long bound))) {
+        || known.size() != 1
+        || !(known.getFirst() instanceof Data.Int(long bound))) {
       return false;
     }
     boolean isBelow = (BELOW.get(op) == (free == 0)) == outcome;
