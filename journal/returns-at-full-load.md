@@ -59,6 +59,21 @@ A restart point came every 10 s, so the validator that completes a quorum ran ab
 A save costs five syncs and a small file, and ends a run of the state's log early. By arithmetic that makes a quarter more runs at 10,000 a second, and nothing under 1,000. Neither was measured alone.
 What is left is the launcher and the JVM, 5 to 6 s to open the ledger beside the compilers, and the replay. A bound of 4,000 would take off 2 to 3 s more, for a save every 0.4 s at full load.
 
+## On 300 real validators
+
+One run at 10,000 a second had all of the above but the last changes below. **Both rows are missed.** Times are the median and the last, in seconds from the start.
+
+| | Has a ledger | First leap | Votes | Serves | Ready |
+|---|---|---|---|---|---|
+| 99 with their disks | 7; 19 | 18; 62 | 27; 104 | 39; 280 | 66; 428 |
+| 75 with empty ones | 18; 25 | 20; 39 | 26; 40 | 40; 114 | 165; 220 |
+
+- **Serving waits for bytes and then for the compilers.** A snapshot of 150 MiB took 10 s. From the first leap to serving took 20 s more, in which the optimising compiler had a fifth to a third of a core, and the collector nearly a fifth. The last were on the slowest hosts.
+- **Filling was bound by CPU.** The median new disk took in 43 heights a second, three times what were made, with its bulk worker on a core for 28% of the time and waiting for one for 31%. So six minutes of history took 100 s for receipts and 20 for cuts. The load ended 150 s after the start, when about ten were ready. Its servers' bulk workers stayed at 5%.
+- **Merging leaps sank the 201 survivors.** For 15 s, 26 to 39 of them gave over a fifth of a core to it, and some three quarters, at the priority of cuts. In the first five seconds, the five that were furthest behind all merged. Meanwhile each returning validator gave up a request every 2 to 5 s, and servers merged for those too.
+
+Since then a merge runs at nice 5, and none begins once its asker has stopped waiting. Neither has been tried on many machines.
+
 ## What stands in the way
 
 Of a return of 28 s, the optimising compiler takes 7 s of CPU and the quick one 3, running and leaping 5, the loop 4, checks 2 and the collector 2. The core is full throughout, and each profile is flat: opening the ledger takes under a second of CPU.

@@ -19,7 +19,7 @@ Only the last was built. The others were judged by argument.
 
 A validator does not note what it has signed, so after a start it counts every cut on its disk. While it runs, it counts only heights that it ran before it knew of a certificate, so one that trails owes nothing.
 
-**It must be able to give up,** or one that returns after its receipts were pruned everywhere would wait for ever. It does once it has nothing to run, is linked to a quorum, and has gained nothing for 5 s. Each signer decides that for itself, so a loss would need all honest ones to be stuck so at once.
+**It must be able to give up,** or one that returns after its receipts were pruned everywhere would wait for ever. It does once it has nothing to run, is linked to a quorum, and has gained nothing for 5 s, or [for five minutes if the receipts are still promised](bugs/slow-validator-gives-up-owed-receipts.md). Each signer decides that for itself, so a loss would need all honest ones to be stuck so at once.
 
 ## Reaching the present
 

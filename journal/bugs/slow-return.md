@@ -42,3 +42,4 @@ On four validators of one core at 80% of the limit (`load/return-at-80-percent`)
 On 300 real validators at 10,000 a second, 74 of 75 served within 60 s, and one took 171. So it stays open for machines that can only just keep up.
 
 **In 0.9.0** [a wiped one builds no genesis, and a large ledger leaps further](../returns-at-full-load.md). Here a wiped one served after 26 s where it had taken 38, and one with 20 million purses in 1 GiB after 29 s, where it had not in 65. The warm-up is as it was.
+On 300 at 10,000 a second the median was still 39 to 40 s, and 22 of 174 took over a minute. About ten of 75 new disks were `ready` within 150 s: [that entry](../returns-at-full-load.md#on-300-real-validators) has the causes.

@@ -16,6 +16,7 @@ class WorkersWithSlackTest {
   @CsvSource({
     "CHECK, 2, true",
     "BULK, 2, true",
+    "SERVE, 2, true",
     "EXECUTE, 2, false",
     "SYNC, 2, false",
     "DOOR, 2, false",

@@ -399,6 +399,7 @@ final class Epoch implements Feeder.Origin {
     Executor executor = lasting.executor();
     owed.tick(
         executor.executedHeight(),
+        executor.executedTimeMs(),
         () ->
             executor.finalHeight() > executor.executedHeight()
                 || peers.linked().size() + 1 < committee.quorum());

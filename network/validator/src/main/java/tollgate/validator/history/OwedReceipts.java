@@ -28,10 +28,16 @@ public final class OwedReceipts {
   private static final long NOTICE_MICROS = 2_000_000;
 
   /**
-   * Any quorum holds an honest signer of each height. If one brings neither receipts, cuts nor a
-   * certificate for so long, they have been pruned.
+   * Receipts that are past their time may have been pruned. They are given up once a quorum has
+   * brought neither receipts, cuts nor a certificate for so long.
    */
-  private static final long STUCK_MICROS = 5_000_000;
+  private static final long PRUNED_MICROS = 5_000_000;
+
+  /**
+   * Any quorum holds an honest signer of younger ones, so its silence shows only that someone is
+   * slow. They can be gone only after a disaster, which must not hold a validator up for good.
+   */
+  private static final long LOST_MICROS = 300_000_000;
 
   private final Loop loop;
   private final History history;
@@ -87,19 +93,22 @@ public final class OwedReceipts {
   /**
    * Call it often.
    *
+   * @param executedTimeMs that of the last cut that has run, which the owed ones follow
    * @param mayYetMove whether it has cuts to run, or too few peers to conclude anything
    */
-  public void tick(long executedHeight, BooleanSupplier mayYetMove) {
+  public void tick(long executedHeight, long executedTimeMs, BooleanSupplier mayYetMove) {
     long now = loop.nowMicros();
     Gap gap = sought().orElse(null);
     if (gap == null || mayYetMove.getAsBoolean() || executedHeight != ranHeight) {
       ranHeight = executedHeight;
       movedMicros = now;
     }
+    boolean mayBePruned =
+        loop.wallMicros() / 1000 - executedTimeMs > history.retention().keepMsMin();
     if (gap == null) {
       unwishedMicros = now;
       hasSaid = false;
-    } else if (now - movedMicros > STUCK_MICROS) {
+    } else if (now - movedMicros > (mayBePruned ? PRUNED_MICROS : LOST_MICROS)) {
       LOG.log(WARNING, "no peer can bring back " + nameOf(gap) + ", so they are skipped");
       keptHeight = gap.toHeight();
     } else if (!hasSaid && now - unwishedMicros > NOTICE_MICROS) {

@@ -24,6 +24,9 @@ final class LeapFetch {
 
   private static final long MERGED_HEIGHTS_MAX = 150;
 
+  /** The longest that anyone waits for a route. */
+  static final long ROUTE_MICROS_MAX = ANSWER_MICROS + MERGE_MICROS_PER_HEIGHT * MERGED_HEIGHTS_MAX;
+
   /** Half of what a link holds, so that the server's votes find room there. */
   private static final int SLICES_ASKED_MAX = 8;
 

@@ -43,6 +43,7 @@ public final class LeapServer {
   }
 
   private final Supplier<Optional<RecentChanges>> changes;
+  private final Loop loop;
   private final ServedChanges toPeers;
   private final ServedChanges toGuests;
 
@@ -56,6 +57,7 @@ public final class LeapServer {
 
   /** {@code changes} gives those of the ledger that is open. */
   public LeapServer(Loop loop, Supplier<Optional<RecentChanges>> changes) {
+    this.loop = loop;
     this.changes = changes;
     this.toPeers = new ServedChanges(loop, MERGED_BYTES_MAX);
     // These merges hold up the bulk worker.
@@ -108,8 +110,13 @@ public final class LeapServer {
     }
     long certified = tries.getFirst().votes.ballot().number();
     List<Checkpoint> chain = List.copyOf(checkpoints.subMap(after, true, certified, true).values());
+    long givenUpMicros = loop.nowMicros() + LeapFetch.ROUTE_MICROS_MAX;
     return () -> {
       for (Landing landing : tries) {
+        // A merge that no one waits for would only make the next asker's late too.
+        if (loop.nowMicros() > givenUpMicros) {
+          break;
+        }
         int bytesMax = landing.equals(tries.getLast()) ? served.mergedBytesMax : bytesWanted;
         byte[] all = served.between(after, landing.anchor.height(), recent, bytesMax).orElse(null);
         if (all != null) {

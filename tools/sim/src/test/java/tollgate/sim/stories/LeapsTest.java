@@ -200,6 +200,30 @@ final class LeapsTest {
   }
 
   @Test
+  void aServerMergesNothingForOneWhoHasGivenUpWaiting() {
+    rig.payFor(3);
+    List<Boolean> areMerged = new ArrayList<>();
+    rig.lie(
+        1,
+        said -> {
+          if (said instanceof Message.RouteReply reply) {
+            areMerged.add(reply.route().length() > 0);
+          }
+          return said;
+        });
+    byte[] request = new Message.RouteRequest(rig.at(1).status().height() - 10, 1 << 20).toFrame();
+    for (long busyMicros : List.of(3 * SECOND, 4 * SECOND)) {
+      rig.member(1).loop().setJobMicros(by -> by == Worker.SERVE ? busyMicros : 100);
+      rig.member(1).loop().work(Worker.SERVE, () -> {}, () -> {});
+      rig.member(1).loop().setJobMicros(_ -> 100);
+      rig.at(1).onFrame(3, request);
+      rig.world.runFor(5 * SECOND);
+    }
+
+    assertThat(areMerged).containsExactly(true, false);
+  }
+
+  @Test
   void whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers() {
     rig.payFor(12);
     rig.kill(3);
