@@ -27,11 +27,13 @@ Our first guess, that doors go by the median validator, was near but wrong: they
 | A slow member signs what a third have computed | [It weakens every receipt](bugs/needed-survivor-is-silent.md) |
 | **Validators sign their results as a slower machine would** | Chosen. Doors follow certificates already. The bound is each validator's own, and needs no estimate and no agreement |
 
-A member whose door has closed because it lags tells the others. Past a twentieth of the committee, and fully at a tenth, each adds up to a third to its time for a cut before it signs. `Restraint.java` has the bounds. Meanwhile retries get a sixteenth of the rate, and more only from a core that is half idle.
+A member whose door has closed because it lags tells the others. Past 4% of the committee, and fully at 8%, each adds up to a third to its time for a cut before it signs. `Restraint.java` has the bounds. Meanwhile retries get a sixteenth of the rate, and more only from a core that is two thirds idle.
 
 **It is tied to shedding on purpose.** On noisy hosts a fifth have trailed at a load that the quorum carried whole. Waiting for them would have turned users away, and liars could have done that to any network that is over three quarters full. So a validator adds at most half of the share of new deployments that its door is shedding already.
 
 ## Measured
+
+All but the last section had marks of 5% and 10%, and took a core that was half idle for quiet.
 
 In the simulator, with the spread of speeds of that run and clients that fail over. A load of 1 stands for its 10,000 a second. One seed each.
 
@@ -52,3 +54,16 @@ They did show that the slowest put its own results off by the whole 2 s, and was
 **A wrong turn.** The first build changed nothing in the simulator, which charges for a job after it has run. The time for a cut now ends when the loop hears of it, which is also when it could be signed.
 
 **Left.** A validator whose door has no clients sees no overload, and signs at once. A tenth had none in that run, which matters little. Where clients use under a third of the doors, an overload runs as it did.
+
+## On 300 validators
+
+One run of `a198a433`, on other and quicker hosts, so only its counts compare with the first table.
+
+| Seconds | Offered | Run, a second | The 201st validator's time spent running cuts | Not ready |
+|---|---|---|---|---|
+| Just before | 10,000 | 10,019 | 58% | 9 |
+| 0 to 30 | 20,000 | 9,858 to 12,225 | 76 to 86% | 18 to 30 |
+| 30 to 60 | 10,000 | 11,761 to 13,403 | 70 to 83% | 30 to 36 |
+
+**The overload met its bound of 30, and the retries missed it.** They added about 2,700 a second. A third of that entered at the 44 doors whose cores were under half busy, and the rest is about what the doors' own parts allow while the marks are half passed. We think that they were, since one that has caught up says so, but is not ready until it has fetched the receipts that it leapt over.
+So the marks were lowered, and only a quieter core takes more. That is tuned on this one run, and has not been run on 300.

@@ -21,3 +21,8 @@
 | Short receipts carry the users, and it follows by leaps | A leap needs a full certificate ahead of it, and there is none without this very validator. So it would fall behind without bound, while the others held every uncertified cut in memory, in no history and no snapshot |
 
 So what can be asked is that the network carries what that survivor can run. In the last run on 300 it ran cuts nearly all of the time: about nine a second, at 109 ms each. With 19 simulated validators of uneven speeds, six of them killed, the network carried 0.88 to 0.89 of the load from the fifth second on, and more during their return. The slowest could run 0.89. We take the waits of over 20 s during the real return for those of deployments that had been shed, and were served as retries.
+
+**On 0.9.0,** with 99 of 300 away, 0.4% went unserved, and the slowest survivor ran cuts 96% of the time. **Their return was worse:** for ten seconds the network carried about 6,000 a second, while the median survivor ran cuts a third of the time.
+All 201 were still needed, and the slowest of them were merging changes for the leaps of the 99. That took 19 to 39% of a core on four of the six slowest, and their collectors' share rose from about 3% to 13 to 21%. Ordering also went from 0.8 s to 1.8, for a cause that was not found. No result was held back for slower members.
+
+**To try.** A validator whose own cuts queue could decline to merge, so that the asker goes to a quicker one. It was not built: where all are equally full all would decline, and the simulator charges nothing for serving, so it could not show the gain.

@@ -9,4 +9,4 @@
 
 **Cause.** Doors admit as fast as a quorum certifies, so the load settled at the limit of the 201st validator.
 
-**Fix.** While doors shed and too many fall behind, results are [signed at a slower machine's pace](../pace-of-nine-tenths.md), and retries wait.
+**Fix.** While doors shed and too many fall behind, results are [signed at a slower machine's pace](../pace-of-nine-tenths.md), and retries wait. On 300, at most 30 were then not ready in the overload, and 36 during its retries. Those have been held back further since, which only the simulator has run.

@@ -12,8 +12,11 @@ import tollgate.validator.peers.Peers;
  * bounded}. One that is dead or silent does not count, nor one that is still on its way back.
  */
 final class Stragglers {
-  /** So many are slow at any load, and no one waits for them. Twice as many are too many. */
-  private static final double USUAL_SHARE = 0.05;
+  /**
+   * So many are slow at any load, and no one waits for them. Twice as many are too many: with those
+   * who have caught up and still fetch the receipts that they leapt over, a tenth are not ready.
+   */
+  private static final double USUAL_SHARE = 0.04;
 
   /** Each word goes to everyone, from a core that is short. */
   private static final long CHANGE_MICROS = 1_000_000;
@@ -58,7 +61,7 @@ final class Stragglers {
     }
   }
 
-  /** From 0 while they are a twentieth of the committee or fewer, to 1 at a tenth. */
+  /** From 0 while they are 4% of the committee or fewer, to 1 at 8%. */
   double excess() {
     return Math.clamp(heardMicros.size() / (USUAL_SHARE * peers.committee().size()) - 1, 0, 1);
   }

@@ -38,6 +38,9 @@ final class Backlog {
   /** Of an even part. A busy door has several times the usual one's clients. */
   private static final double OPENING_PARTS = 4;
 
+  /** Retries find the quickest doors, which are under half busy while the slowest are full. */
+  private static final double QUIET_SHARE = 1.0 / 3;
+
   /** The part of the queue that is given up when everything is being shed. */
   private static final double YIELDING = 0.7;
 
@@ -138,7 +141,7 @@ final class Backlog {
    * <p>A network that is full but has no queue is still a fifth slower. That is worth the few
    * seconds in which it serves a burst whole. What an overload has left would fill it until their
    * windows closed, so those get half as much. Nor may they fill it at the cost of slower members:
-   * while too many of those fall behind, retries get only half their part, and an easy core's time.
+   * while too many of those fall behind, retries get only half their part, and a quiet core's time.
    *
    * @param checking the cost of the retries that this door is checking. Other doors are taken to
    *     have as many, or all would let a crowd in before the first of it had entered
@@ -150,7 +153,7 @@ final class Backlog {
     }
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
     long micros = unheardMicros + unqueuedMicros();
-    if (!load.isEasy(0)) {
+    if (load.busyShare(0) > QUIET_SHARE) {
       micros -= (long) (stragglersExcess * micros);
     }
     double ownPart = OWN_PART * (1 - stragglersExcess / 2);

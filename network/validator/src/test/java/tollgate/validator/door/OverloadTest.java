@@ -85,8 +85,14 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 95, 8, true", "1, 95, 12, false", "1, 95, 20, true", "1, 30, 8, true"})
-  void whileMembersLagRetriesGetASixteenthAndTheTimeOfAnEasyCore(
+  @CsvSource({
+    "0, 95, 8, true",
+    "1, 95, 12, false",
+    "1, 95, 20, true",
+    "1, 45, 8, false",
+    "1, 25, 8, true"
+  })
+  void whileMembersLagRetriesGetASixteenthAndTheTimeOfAQuietCore(
       int excess, int busyMs, int oneIn, boolean may) {
     World world = new World(1);
     Backlog backlog = new Backlog(new Clock(new FakeLoop(world)), 1);
