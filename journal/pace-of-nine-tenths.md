@@ -66,4 +66,4 @@ One run of `a198a433`, on other and quicker hosts, so only its counts compare wi
 | 30 to 60 | 10,000 | 11,761 to 13,403 | 70 to 83% | 30 to 36 |
 
 **The overload met its bound of 30, and the retries missed it.** They added about 2,700 a second. A third of that entered at the 44 doors whose cores were under half busy, and the rest is about what the doors' own parts allow while the marks are half passed. We think that they were, since one that has caught up says so, but is not ready until it has fetched the receipts that it leapt over.
-So the marks were lowered, and only a quieter core takes more. That is tuned on this one run, and has not been run on 300.
+So the marks were lowered, and only a quieter core takes more. That is tuned on this one run, and has not been run on 300. With 40 simulated validators it changed little: 2 to 4 were not ready, where it had been 3 to 4.

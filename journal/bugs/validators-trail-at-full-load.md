@@ -12,4 +12,6 @@
 
 **Since then.** An overload [waits for nine-tenths](../pace-of-nine-tenths.md). A load that a quorum can carry waits for no one, since that would turn users away. In the last run those who trailed at 10,000 a second took from 1.6 to 4 times as long for a deployment as the median validator.
 
+After an overload of 300, up to 36 were not ready while the retries lasted, against a bound of 30. Whether holding those back further has mended that is not known.
+
 **To try.** Make a deployment cheaper for that thread. Signing what others have computed [was turned down](needed-survivor-is-silent.md).
