@@ -176,6 +176,32 @@ final class LackedCutsTest {
         .isLessThan(100_000);
   }
 
+  @Test
+  void butAsksForNoneWhileItIsBehindTheQuorum() {
+    begin(4_000);
+    int[] pages = {0};
+    lie(
+        page -> {
+          pages[0]++;
+          return nothingJustNow(page);
+        });
+    Machine wiped = rig.at(3);
+    wiped.wipe(0);
+    wiped.start();
+    rig.await("it asks", () -> pages[0] > 0);
+
+    rig.payMicros = SECOND / 40;
+    wiped.loop().setJobMicros(by -> by == Loop.Worker.EXECUTE ? 300_000 : 100);
+    rig.world.runFor(SECOND);
+    int before = pages[0];
+    rig.world.runFor(4 * SECOND);
+    assertThat(pages[0]).isEqualTo(before);
+
+    wiped.loop().setJobMicros(_ -> 100);
+    lie(it -> it);
+    rig.await("it is ready", () -> told(wiped) == Phase.READY);
+  }
+
   static List<Object> findingsAt(EpochRig rig, Machine machine, List<Hash> ids) {
     Answer<Findings> answer = intentsAt(rig, machine, ids);
     assertThat(answer).isInstanceOf(Answer.Given.class);
