@@ -74,6 +74,9 @@ One run at 10,000 a second had all of the above but the last changes below. **Bo
 
 Since then a merge runs at nice 5, and none begins once its asker has stopped waiting. Neither has been tried on many machines.
 
+**A power cut on 96** silenced them for 20.8 s, against a target of 20. At the median a process logged its first line 4 s after the cut, and had its ledger after 10, within 20 heights of the others.
+Voting resumed at 15 s, when nine tenths had answered, and the first cuts in cold code took 5 s more. A validator answers only once its ledger is open. To start consensus beside the opening might save some of the 5 s, and was not tried.
+
 ## What stands in the way
 
 Of a return of 28 s, the optimising compiler takes 7 s of CPU and the quick one 3, running and leaping 5, the loop 4, checks 2 and the collector 2. The core is full throughout, and each profile is flat: opening the ledger takes under a second of CPU.

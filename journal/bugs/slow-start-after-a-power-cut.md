@@ -1,4 +1,4 @@
-# A power cut everywhere silences a loaded network for over 30 s
+# A power cut everywhere silences a loaded network for about 20 s
 
 - Ids: none
 - Status: open
@@ -10,4 +10,4 @@
 
 **Cause.** Each validator runs about 70 cuts again in cold code, and then retries flood the doors.
 
-**Fixed in part.** A restart point now comes after each 10,000 receipts, so a start runs about a second of full load again. [On four validators](../returns-at-full-load.md#a-power-cut-everywhere) the silence fell from 21 to 26 s to 15 to 20.
+**Fixed in part.** A restart point now comes after each 10,000 receipts, so a start runs about a second of full load again. [On four validators](../returns-at-full-load.md#a-power-cut-everywhere) the silence fell from 21 to 26 s to 15 to 20. On 96 at full load it was 20.8 s, and 8,700 a second were carried 13 s later.
