@@ -67,3 +67,6 @@ One run of `a198a433`, on other and quicker hosts, so only its counts compare wi
 
 **The overload met its bound of 30, and the retries missed it.** They added about 2,700 a second. A third of that entered at the 44 doors whose cores were under half busy, and the rest is about what the doors' own parts allow while the marks are half passed. We think that they were, since one that has caught up says so, but is not ready until it has fetched the receipts that it leapt over.
 So the marks were lowered, and only a quieter core takes more. That is tuned on this one run, and has not been run on 300. With 40 simulated validators it changed little: 2 to 4 were not ready, where it had been 3 to 4.
+
+**It may slow the way back from a power cut.** 96 validators, offered 10,000 a second, ran 8,600 to 10,200 from the 15th to the 65th second after the silence, with a median wait of 1.2 to 1.7 s. The 65th quickest ran cuts 82 to 95% of the time, where it had needed 65% before, so cold code was the main cause. But a tenth held their results for up to 0.8 s each, and those may have been the ones that a quorum waited for. So this may have cost the 5 to 18% that was idle, and with it the chance to drain the queue.
+A door sheds a larger share of first tries than is lost in the end, which lets the shedding feed itself near the limit. To go by the square of that share would weaken this, and has not been tried.

@@ -13,7 +13,7 @@ package tollgate.validator.pace;
  * <ul>
  *   <li><b>It costs at most a quarter.</b> That slower machine has three quarters of our speed.
  *   <li><b>It begins no overload.</b> It goes by the share of new deployments that our own door is
- *       turning away already, so a load that a quorum can carry is carried.
+ *       turning away already. It can prolong one that is near the quorum's limit.
  *   <li><b>No result waits over two seconds.</b>
  * </ul>
  */
