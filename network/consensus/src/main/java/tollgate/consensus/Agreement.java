@@ -135,6 +135,10 @@ final class Agreement {
     }
   }
 
+  void onWantCuts(int sender, Message.WantCuts want) {
+    proposer.onWantCuts(sender, want);
+  }
+
   void onNomination(int sender, Message.Nomination nomination) {
     int leader = leader();
     pacemaker.election().onNomination(sender, nomination);
@@ -343,6 +347,9 @@ final class Agreement {
       voter.voteOnProposals();
     }
     pacemaker.onAwaited(voter.isOpenToCuts() ? voter.nextView() : 0);
+    if (isFit && context.usesRelays() && pacemaker.isUselessNow()) {
+      lanes.gaps().askForProposal(voter.nextView());
+    }
   }
 
   /** The leader, and near the end of its term the next. None while terms are being skipped. */

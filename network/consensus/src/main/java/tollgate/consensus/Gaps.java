@@ -55,6 +55,7 @@ final class Gaps {
   private long currentView;
   private long finalView;
   private long finalMicros;
+  private long askedLeaderMicros = Peers.LONG_AGO;
   private long askedSeveralMicros = Peers.LONG_AGO;
   private int groupTurn;
   private @Nullable Roster roster;
@@ -165,6 +166,25 @@ final class Gaps {
   private long bytesOf(Gap gap) {
     Wanted wanted = missingBlocks.get(gap);
     return wanted == null ? 0 : wanted.blocks().stream().mapToLong(Block.Id::payloadBytes).sum();
+  }
+
+  /**
+   * Asks the leader for a cut that we would vote for now, if only later ones have come. Its relays
+   * may be silent, and the leader sends it again only once notarizations have long stopped.
+   */
+  void askForProposal(long view) {
+    if (chain.proposal(view) != null || context.microsSince(askedLeaderMicros) < RETRY_MICROS) {
+      return;
+    }
+    for (long later = view + 1; later <= context.terms().reachOf(view); later++) {
+      Cut held = chain.proposal(later);
+      if (held != null) {
+        askedLeaderMicros = context.nowMicros();
+        long aboveHeight = Math.max(0, held.height() - (later - view) - 1);
+        context.peers().send(context.terms().leaderOf(view), new WantCuts(held.parent(), aboveHeight));
+        return;
+      }
+    }
   }
 
   private List<Gap> find() {

@@ -165,6 +165,14 @@ final class Proposer {
     }
   }
 
+  /** An open cut is of use to a voter only with our signature. */
+  void onWantCuts(int voter, Message.WantCuts want) {
+    relayed.stream()
+        .map(Sent::proposal)
+        .filter(it -> it.cut().height() > want.aboveHeight() && it.cut().view() <= want.newest().view())
+        .forEach(it -> context.peers().reply(voter, it));
+  }
+
   boolean hasForwarded(long view) {
     return forwardedViews.contains(view);
   }

@@ -162,7 +162,10 @@ final class Run implements Recovery.Progress {
       case Message.Ask ask -> onAsk(peer, ask);
       case Message.Answer answer -> onAnswer(peer, answer, /* isFromCopy= */ false);
       case Message.FromCopy(var answer) -> onAnswer(peer, answer, /* isFromCopy= */ true);
-      case Message.WantCuts want -> blockServer.onWantCuts(peer, want);
+      case Message.WantCuts want -> {
+        agreement.onWantCuts(peer, want);
+        blockServer.onWantCuts(peer, want);
+      }
       case Message.WantBlocks want -> {
         lanes.picker().onWantBlocks(peer, want);
         blockServer.onWantBlocks(peer, want);
