@@ -18,4 +18,4 @@ Then the stand-in's first cut named blocks whose crews had been drawn from the d
 | And the escort | 1,102 to 1,220, but up to 2,230 requests where a third pass no blocks on, against a limit of 1,280 |
 | **Three asked only in a stall, and the escort** | 1,102 to 1,215 |
 
-[`HealingTest.thoseWhoRejoinLinkByLinkCostTheOthersNothing`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) had passed on 10 seeds of 12. It now runs on all twelve. Its two failures were not traced.
+One seed still failed when its timing was drawn afresh: all three escorts of a region were one member, who held the block and so passed nothing on. They are now three different ones.

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Message.Blocks;
@@ -26,6 +28,11 @@ final class BlockServer {
   private static final int READERS_MAX = 8;
   private static final int REMEMBERED_MAX = 256;
 
+  /**
+   * A region whose crew has failed asks all at once, as a rule just after the cut is final here.
+   */
+  private static final int RECENT_CUTS = 8;
+
   private record Shelved(Archive.Place place, Set<Block.Id> blocks) {}
 
   private final Context context;
@@ -33,6 +40,7 @@ final class BlockServer {
   private final BlockStore blocks;
   private final Archive archive;
   private final BitSet readers = new BitSet();
+  private final NavigableMap<Long, List<Block>> recentByHeight = new TreeMap<>();
 
   /** When each peer was last sent large blocks. It asks again while a thin link carries them. */
   private final Map<Integer, Map<Block.Id, Long>> servedMicros = new HashMap<>();
@@ -42,6 +50,13 @@ final class BlockServer {
     this.chain = chain;
     this.blocks = blocks;
     this.archive = archive;
+  }
+
+  void onFinal(FinalCut cut) {
+    recentByHeight.put(cut.cut().height(), cut.blocks());
+    if (recentByHeight.size() > RECENT_CUTS) {
+      recentByHeight.pollFirstEntry();
+    }
   }
 
   void onWantCuts(int peer, WantCuts want) {
@@ -85,8 +100,12 @@ final class BlockServer {
       List<Block.Id> ids =
           wanted.blocks().stream().filter(it -> !underWay.containsKey(it)).toList();
       Optional<Archive.Place> place = archive.atHeight(wanted.height());
+      List<Block> recent = recentByHeight.get(wanted.height());
       if (place.isEmpty()) {
         ids.forEach(id -> Optional.ofNullable(blocks.get(id)).ifPresent(inMemory::add));
+      } else if (recent != null) {
+        Set<Block.Id> named = new HashSet<>(ids);
+        recent.stream().filter(it -> named.contains(it.id())).forEach(inMemory::add);
       } else if (!ids.isEmpty()) {
         shelved.add(new Shelved(place.get(), new HashSet<>(ids)));
       }

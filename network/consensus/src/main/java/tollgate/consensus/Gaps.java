@@ -181,7 +181,9 @@ final class Gaps {
       if (held != null) {
         askedLeaderMicros = context.nowMicros();
         long aboveHeight = Math.max(0, held.height() - (later - view) - 1);
-        context.peers().send(context.terms().leaderOf(view), new WantCuts(held.parent(), aboveHeight));
+        context
+            .peers()
+            .send(context.terms().leaderOf(view), new WantCuts(held.parent(), aboveHeight));
         return;
       }
     }

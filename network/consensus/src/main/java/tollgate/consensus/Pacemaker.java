@@ -417,7 +417,9 @@ final class Pacemaker {
     uselessness.pass(stepMicros, isUselessNow());
   }
 
-  /** Whether a cut is long overdue that we could vote for, though that view's or a later has come. */
+  /**
+   * Whether a cut is long overdue that we could vote for, though that view's or a later has come.
+   */
   boolean isUselessNow() {
     return time.microsSince(usefulMicros) > patience.micros(DEBT);
   }

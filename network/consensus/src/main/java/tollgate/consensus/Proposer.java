@@ -169,7 +169,8 @@ final class Proposer {
   void onWantCuts(int voter, Message.WantCuts want) {
     relayed.stream()
         .map(Sent::proposal)
-        .filter(it -> it.cut().height() > want.aboveHeight() && it.cut().view() <= want.newest().view())
+        .filter(
+            it -> it.cut().height() > want.aboveHeight() && it.cut().view() <= want.newest().view())
         .forEach(it -> context.peers().reply(voter, it));
   }
 

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -107,11 +108,9 @@ final class Routes {
       context.peers().sendAgainToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
-    int groups = context.groups().count();
     int[] forwarders =
-        IntStream.range(0, forwardersEach * groups)
-            .map(i -> anyOf(i % groups))
-            .distinct()
+        IntStream.range(0, context.groups().count())
+            .flatMap(group -> someOf(group, forwardersEach))
             .toArray();
     context.peers().sendAgain(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
   }
@@ -161,8 +160,13 @@ final class Routes {
     }
   }
 
-  private int anyOf(int group) {
-    return context.peers().pick(roster.get().present(group));
+  /** From one at random, at even steps, since neighbours in the list may share a machine. */
+  private IntStream someOf(int group, int count) {
+    int[] among = roster.get().present(group);
+    int first = Arrays.binarySearch(among, context.peers().pick(among));
+    return IntStream.range(0, count)
+        .map(i -> among[(first + i * among.length / count) % among.length])
+        .distinct();
   }
 
   /** Whether each block goes from its owner to everyone. */

@@ -466,6 +466,7 @@ final class Run implements Recovery.Progress {
         cut -> {
           context.pace().onFinal(cut.cut().timeMs(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
+          blockServer.onFinal(cut);
           agreement.onFinalCut(cut.cut().height());
           application.onFinal(cut);
         });
