@@ -16,4 +16,4 @@ A reader then found that no one checked those blocks' signatures, for which peer
 **Without the fix.** The test counts a fetched snapshot.
 
 **A test that changed with it.** `RandomHandoversTest` listed by seed the runs that end in [the wait for `resume`](restart-of-many-needs-resume.md), and ran the others with no operator. Which runs do so depends on timing: before this fix, four of 40 seeds of four validators did not finish, and with it seed 3 drew two restarts and a wipe. Now every run has an operator, who acts only if the story's own harms have made that bug's stated condition. Any other stall fails. `RestoredDisksTest` still holds that bug as an expected failure.
-A model that did not write the change judged it **looser:** seven runs had to finish unaided, and now none must. It has yet to be replaced with one as strict.
+A model that did not write the change judged it **looser:** seven runs had to finish unaided, and now none must. So `andNeedsNoOperatorUnlessMostHaveRestarted` now plays nine runs with no operator at all. They leave out only the harms that would make that condition.

@@ -7,6 +7,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.consensus.Message.Blocks;
 
 /** Blocks that are too large to go with cuts, among liars. Times here are simulated. */
@@ -16,8 +18,9 @@ final class CrewsTest {
   private static final int PER_SECOND = 100;
   private static final int SECONDS = 4;
 
-  private final Cluster cluster =
-      new Cluster(1, SIZE, Tuning.STANDARD.withRemoteRegions(Set.of("a", "e")));
+  private static final Tuning TUNING = Tuning.STANDARD.withRemoteRegions(Set.of("a", "e"));
+
+  private Cluster cluster = new Cluster(1, SIZE, TUNING);
   private long skipsAtStart;
 
   @Test
@@ -34,15 +37,29 @@ final class CrewsTest {
     assertThat(total("block_fetches") + total("bundles_stood_in_for")).isZero();
   }
 
+  @ParameterizedTest
+  @MethodSource(Seeds.TWELVE)
+  void aThirdThatPassNothingOnDelayFewBlocks(long seed) {
+    cluster = new Cluster(seed, SIZE, TUNING);
+    offerBesideAMuteThird();
+
+    assertAllGoesOn();
+    assertThat(cluster.waitMs(0.99)).isLessThan(750);
+  }
+
+  /** How many depends on the draw: more where half of one region is mute. */
   @Test
-  void aThirdThatPassNothingOnDelayFewBlocks() {
+  void andCostFewFetches() {
+    offerBesideAMuteThird();
+
+    assertThat(total("block_fetches")).isLessThan(10 * SIZE);
+  }
+
+  private void offerBesideAMuteThird() {
     cluster.awaitReady();
     Outage outage = new Outage(cluster, 0);
     outage.mute(outage.minority());
     offer();
-
-    assertAllGoesOn();
-    assertThat(total("block_fetches")).isLessThan(10 * SIZE);
   }
 
   @Test

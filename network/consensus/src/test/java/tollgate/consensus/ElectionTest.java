@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Terms that others lead than those whose turn it is. Times here are simulated. */
@@ -29,7 +30,7 @@ final class ElectionTest {
 
   /** A third of the relays and forwarders are silent too, and every other vote is needed. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @MethodSource(Seeds.TWELVE)
   void aStandInsFirstCutTakesWhatHasWaitedAndNeedsNoFetch(long seed) {
     Cluster cluster = new Cluster(seed, 60, TUNING, new Costs(1.5));
     cluster.awaitReady();

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Validators that were cut off come back, with lanes full of blocks. Times here are simulated. */
@@ -113,7 +114,7 @@ final class HealingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @MethodSource(Seeds.TWELVE)
   void thoseWhoRejoinLinkByLinkCostTheOthersNothing(long seed) {
     Cluster cluster =
         new Cluster(seed, 40, Tuning.STANDARD.withRemoteRegions(Set.of("a")), new Costs(3));

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
 import tollgate.crypto.FakeSignatures;
@@ -24,8 +26,8 @@ import tollgate.validator.metrics.Count;
 class LyingLeaderTest {
   private static final int PAYMENTS = 100;
 
-  private final Rig rig = Rig.worldwide(2, 24);
-  private final int leader = rig.leader();
+  private Rig rig = Rig.worldwide(2, 24);
+  private int leader = rig.leader();
 
   /** Only its own region is sent its votes, and so only that region ignores it. */
   @Test
@@ -42,8 +44,11 @@ class LyingLeaderTest {
   }
 
   /** It cuts on time, and would otherwise be waited for as if the votes were late. */
-  @Test
-  void aLeaderThatKeepsBlocksFromItsVotersIsSoonReplaced() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void aLeaderThatKeepsBlocksFromItsVotersIsSoonReplaced(long seed) {
+    rig = Rig.worldwide(seed, 24);
+    leader = rig.leader();
     assertSoonReplaced(Lie.WITHHOLD_BLOCKS, 1_600);
   }
 

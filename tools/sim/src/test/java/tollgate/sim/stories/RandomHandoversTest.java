@@ -61,6 +61,17 @@ final class RandomHandoversTest {
     assertThat(story.rig.handovers).isNotEmpty();
   }
 
+  /** The same draws, but for the harms that would make the runbook's case for an operator. */
+  @ParameterizedTest
+  @MethodSource("runs")
+  void andNeedsNoOperatorUnlessMostHaveRestarted(int size, long seed) {
+    Story story = new Story(size, seed);
+    story.hasOperator = false;
+    story.play();
+    story.rig.audit();
+    assertThat(story.rig.handovers).isNotEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("runs")
   void withFollowersAndRestoredDisksNoSoundValidatorLosesItsLedgerOrAPeer(int size, long seed) {
@@ -100,6 +111,7 @@ final class RandomHandoversTest {
     private Consumer<Machine> onHarmed = _ -> {};
     private int replies;
     private @Nullable CommitteeChange change;
+    private boolean hasOperator = true;
     private boolean isOver;
     private int nextKey;
     private long proposalMicros;
@@ -125,7 +137,9 @@ final class RandomHandoversTest {
       }
       List.copyOf(undos).forEach(this::undo);
       isOver = true;
-      resumeWhereTheRunbookSays();
+      if (hasOperator) {
+        resumeWhereTheRunbookSays();
+      }
       long endMicros = rig.world.nowMicros() + 60 * SECOND;
       while (change != null && rig.world.nowMicros() < endMicros) {
         proposeIfDue();
@@ -149,18 +163,18 @@ final class RandomHandoversTest {
       for (int key : waiting) {
         if (waitedSeconds.merge(key, 1, Integer::sum) > Operator.PATIENCE_SECONDS
             && Operator.mayBeNeeded(running, rig.committee())
-            && hasRestartedMany()) {
+            && hasRestartedMany(restarted, 0)) {
           rig.at(key).validator().vouchForDisk();
         }
       }
     }
 
     /** It goes by what the story did, since a validator may be wrong about its own disk. */
-    private boolean hasRestartedMany() {
+    private boolean hasRestartedMany(BitSet stopped, int moreUnsound) {
       List<Integer> keys = rig.members().stream().map(it -> it.key).toList();
       List<Integer> whole = keys.stream().filter(it -> !liars.get(it) && !unsound.get(it)).toList();
-      return whole.stream().filter(it -> !restarted.get(it)).count() <= faultsMax
-          && 10 * whole.size() < 9 * keys.size();
+      return whole.stream().filter(it -> !stopped.get(it)).count() - moreUnsound <= faultsMax
+          && 10 * (whole.size() - moreUnsound) < 9 * keys.size();
     }
 
     private void readAsAFollower() {
@@ -255,6 +269,13 @@ final class RandomHandoversTest {
 
     private Runnable inflict(Harm harm, Machine victim) {
       List<Machine> victims = harm == Harm.POWER_CUT_EVERYWHERE ? honest() : List.of(victim);
+      BitSet stopped = (BitSet) restarted.clone();
+      if (harm == Harm.KILL || harm == Harm.POWER_CUT || harm == Harm.POWER_CUT_EVERYWHERE) {
+        victims.forEach(it -> stopped.set(it.key));
+      }
+      if (!hasOperator && hasRestartedMany(stopped, 0)) {
+        return () -> {};
+      }
       victims.forEach(onHarmed);
       switch (harm) {
         case KILL -> victim.loop().kill();
@@ -298,7 +319,8 @@ final class RandomHandoversTest {
     }
 
     private boolean hasRoomForAFault() {
-      return liars.cardinality() + unsound.cardinality() < faultsMax;
+      return liars.cardinality() + unsound.cardinality() < faultsMax
+          && (hasOperator || !hasRestartedMany(restarted, 1));
     }
 
     private boolean isReady(Machine machine) {
