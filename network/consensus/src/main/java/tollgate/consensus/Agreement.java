@@ -63,6 +63,7 @@ final class Agreement {
     this.safetyWatch = safetyWatch;
     this.onCertified = onCertified;
     Rider rider = new Rider(context, application::busyShare, onHeardFinal);
+    safetyWatch.takeEvidenceFrom(rider);
     relay =
         new Relay(
             context,

@@ -87,6 +87,11 @@ final class Rider {
     return both;
   }
 
+  /** The rider's certificate, if there is one and its votes are true. */
+  Optional<Certificate> certificate() {
+    return Optional.ofNullable(riding).flatMap(Tally::certificate);
+  }
+
   /** The rider, if it must now be verified alone. */
   @Nullable Tally takeIfDue() {
     Tally due =

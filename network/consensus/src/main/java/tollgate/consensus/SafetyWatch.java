@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -26,6 +27,9 @@ final class SafetyWatch {
   /** The newest finalization that our chain is known to hold. */
   private @Nullable Certificate linked;
 
+  /** It may hold the only votes for our tip. */
+  private Optional<Rider> rider = Optional.empty();
+
   SafetyWatch(
       Context context,
       Application application,
@@ -41,6 +45,10 @@ final class SafetyWatch {
     this.record = record;
     sightings = new Sightings(context.committee().size());
     twins = new Twins(context, recovery::onTwin);
+  }
+
+  void takeEvidenceFrom(Rider ours) {
+    rider = Optional.of(ours);
   }
 
   VoteRecord record() {
@@ -141,7 +149,10 @@ final class SafetyWatch {
     context.peers().mute();
     Cut tip = order.chain().tip().cut();
     Stream<Votes> held =
-        Stream.of(linked, order.certificates().finalization())
+        Stream.of(
+                linked,
+                order.certificates().finalization(),
+                rider.flatMap(Rider::certificate).orElse(null))
             .filter(Objects::nonNull)
             .map(Certificate::votes);
     application.onFork(

@@ -164,7 +164,11 @@ final class Cluster {
   }
 
   Cut newest() {
-    return history.get(height()).cut();
+    return at(height());
+  }
+
+  Cut at(long height) {
+    return history.get(height).cut();
   }
 
   BitSet newestPresent() {
@@ -298,6 +302,7 @@ final class Cluster {
     private long busySinceMicros;
     private long ranMicros;
     private double busyMicros;
+    final List<Fork> forks = new ArrayList<>();
     boolean isCopy;
     boolean isTrailing;
     long markedView;
@@ -634,6 +639,11 @@ final class Cluster {
           }
         }
       }
+    }
+
+    @Override
+    public void onFork(Fork fork) {
+      forks.add(fork);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Hop;
 import tollgate.consensus.Message.Vote;
@@ -87,6 +89,31 @@ final class SavingsTest {
 
     assertThat(count(victim, "peers_ignored")).isOne();
     assertThat(shown).isNotEmpty().allMatch(cluster.committee::verifies);
+  }
+
+  @Test
+  void aForksEvidenceHoldsTheFinalizationThatWasRiding() {
+    Cluster cluster = busy(4, 1);
+    cluster.load(200, 1);
+    Cluster.Member victim = cluster.get(1);
+    long rides = count(victim, "finalizations_put_off");
+    long height = victim.consensus.status().finalHeight();
+    cluster.world.runUntil(() -> count(victim, "finalizations_put_off") > rides, SECOND);
+    long view = cluster.at(victim.consensus.status().finalHeight()).view();
+    assertThat(victim.consensus.status().finalHeight()).isGreaterThan(height);
+    Ballot rival = new Ballot(Ballot.Kind.FINALIZE, view, Hash.ZERO);
+    Hash statement = rival.statement(cluster.committee.domain());
+    List<Bytes> all =
+        IntStream.range(0, 4).mapToObj(it -> FakeSignatures.signer(it).vote(statement)).toList();
+    Bytes sum = cluster.committee.scheme().add(all).orElseThrow();
+
+    victim.consensus.onFrame(
+        0, new Vote(new Votes(rival, BitSet.valueOf(new long[] {0b1111}), sum)).toFrame());
+
+    assertThat(victim.forks.getFirst().certificates())
+        .filteredOn(it -> it.ballot().number() == view)
+        .hasSize(2)
+        .allMatch(cluster.committee::verifies);
   }
 
   @Test
