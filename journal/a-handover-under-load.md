@@ -54,7 +54,24 @@ If the last leader stops just then, that costs one skip. So can a committee of 1
 
 It asks through the APIs, as it already did for the last cuts. Links that serve two epochs would need a new protocol. A validator that takes 0.6 s for a cut now moves on within 10 s, on twelve seeds.
 
+On seven real validators that shared four busy cores, one was stopped for 92% of the time. It landed just before the last cut, and moved on 13 s after the others. Before the change that took 18 s, until about when the stops ended. One that was killed at the change, and started again, landed there too. Each is one audited run.
+
+## On 300 real validators
+
+One audited run at 10,000 a second, in which one left. Times are from the first validator's sight of the end.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Votes to skip the first leader | 260 | 0 |
+| Half have moved; nine-tenths; 99%; the last | the last took over 52 s | 0.12 s; 0.20; 2.8; 4.2 |
+| The move itself: the median; the longest | | 61 ms; 361 |
+| The worst second's p99 | 7,965 | **2,171 in asia,** and up to 1,743 elsewhere |
+
+The last had 47 cuts to go. It knew of the end after 0.6 s, and landed just before the last cut.
+
+185 showed `filling` from about 1.8 s after the end, for about 0.6 s at the median, and served meanwhile. The log does not say why. The likely cause is that all save the last state at once, four to a disk, and that a job of over a second counts as waiting for the disk. Other snapshots take turns.
+
 ## Left
 
-A deployment that just misses the last cut waits for that cut to be final, run and certified, for the move, and then for a whole round of its own behind the backlog. That is about 1.4 s where 0.6 is usual.
+A deployment that just misses the last cut waits for that cut to be final, run and certified, for the move, and then for a whole round of its own behind the backlog. That is about 1.4 s where 0.6 is usual, and [over 2 s for the slowest](bugs/handover-makes-payments-wait-twice.md).
 To shorten it, the next epoch would have to begin when the last cut is final. But its genesis names the last checkpoint.

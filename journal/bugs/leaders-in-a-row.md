@@ -45,3 +45,5 @@ No routing can do much better: with every vote needed, each skip takes the wides
 
 **Not built then.** One skip could cover all the terms whose leaders have not answered, which would make the silent ones cost a constant. It changes the voting rules, the vote log's meaning and the fence's argument, and needs every peer to know it.
 That risks safety, for faults that must be picked to match the order. Skip votes cast ahead for later terms are unsafe: a validator that loses its disk becomes ready before it reaches them.
+
+**Weighed for 0.9.0: going back to the last leader that did well,** after two failed terms. A stand-in's election could do it. But liars who can choose their places in the order can serve one term well first, and an epoch's first terms have no such leader. It was not built.

@@ -13,3 +13,5 @@ All four lose power for an hour, and three come back, one with a clock that is a
 In the second, a jump would fire deadlines an hour early and could never be undone, and the promise is that fewer fast clocks than a quorum move nothing. So time must wait in both. The first test is expected to fail, and the second holds the other side.
 
 [If only the processes stopped](slow-clock-after-all-processes-stop.md), the cases can be told apart.
+
+**Weighed for 0.9.0: signed time from outside.** It would tell the cases apart, and so does setting the machine's clock from such a source, which needs nothing of the validator. Built in, it would add a party that every validator must trust and reach. It was not built.

@@ -10,11 +10,13 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first moments of an epoch, for validators that ran through the handover. */
 final class HandoverTest {
   private static final int SIZE = 16;
   private static final int RATE = 100;
+  private static final Tuning TUNING = Tuning.STANDARD.withRemoteRegions(Set.of("a", "e"));
 
   @ParameterizedTest
   @MethodSource(Seeds.TWELVE)
@@ -103,8 +105,29 @@ final class HandoverTest {
     assertThat(alone).isEmpty();
   }
 
+  /** Forty stand for 300, on uneven machines. No client leaves a door that is late. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/handover-makes-payments-wait-twice.md",
+      withExceptions = AssertionError.class)
+  void atFullLoadNoSecondsP99IsOverTwoSeconds() {
+    Costs costs = new Costs(1.2);
+    costs.machines = new Machine.Kind(2, 1.5, 0.06, 0.7, 0.04);
+    Cluster cluster = new Cluster(1, 40, TUNING, costs);
+    cluster.capacity = 2;
+    cluster.awaitReady();
+    cluster.load(10_000, 2);
+    cluster.measureFromNow();
+
+    cluster.changeCommittee(cluster.leader());
+    cluster.load(10_000, 2);
+    cluster.world.runFor(2 * SECOND);
+
+    assertThat(cluster.p99MsBySecond()).allMatch(ms -> ms <= 2_000);
+  }
+
   private static Cluster ledByTheSecond(long seed) {
-    Cluster cluster = new Cluster(seed, SIZE, Tuning.STANDARD.withRemoteRegions(Set.of("a", "e")));
+    Cluster cluster = new Cluster(seed, SIZE, TUNING);
     cluster.awaitReady();
     Cluster.Member first = cluster.get(cluster.terms().scheduledFor(0));
     cluster.isDoor = member -> member != first;

@@ -38,7 +38,7 @@ final class LeftBehindTest {
     rig.audit();
   }
 
-  /** It would take it half a minute to run the cuts that it holds. */
+  /** It holds dozens of cuts, each of which would take it 0.6 s. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void oneThatKeepsUpOnlyByLeapsLeapsToTheHandover(long seed) {
