@@ -233,7 +233,7 @@ final class Cluster {
 
   private long carry(int from, int to, byte[] frame) {
     bytesSent += frame.length;
-    boolean isMessage = frame != Farewells.FRAME;
+    boolean isMessage = !Farewells.isOne(frame);
     if (isMessage && (to == (from + 1) % members.size() || members.size() < 50)) {
       switch (Message.fromFrame(frame)) {
         case Message.Vote vote -> note(from, vote.votes());
@@ -349,7 +349,7 @@ final class Cluster {
               core.submit(
                   () -> {
                     costs.charge(Costs.RECEIVE_MICROS + Costs.BYTE_MICROS * frame.length);
-                    costs.charge(frame == Farewells.FRAME ? Costs.HELLO_MICROS : 0);
+                    costs.charge(Farewells.isOne(frame) ? Costs.HELLO_MICROS : 0);
                     farewells.onFrame(peer, frame);
                   }));
       if (isCopy) {

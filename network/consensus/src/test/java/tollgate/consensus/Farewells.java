@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import tollgate.host.Network;
@@ -22,9 +23,13 @@ final class Farewells implements Network.Receiver {
     this.receiver = receiver;
   }
 
+  static boolean isOne(byte[] frame) {
+    return Arrays.equals(frame, FRAME);
+  }
+
   @Override
   public void onFrame(int peer, byte[] frame) {
-    if (frame == FRAME) {
+    if (isOne(frame)) {
       moved.set(peer);
     } else if (moved.get(peer) == hasMoved) {
       receiver.onFrame(peer, frame);
