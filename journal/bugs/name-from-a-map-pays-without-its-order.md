@@ -13,7 +13,7 @@
 
 The users of a running contract cannot add a `try`, so built code is refused only if all of these hold. `PlantedNames` follows each key through `union` and `set` for that.
 
-- A caller whom nothing has checked can put the name there.
+- A caller whom nothing has checked can put the name there. A test for either of two owners is a check, and a ban on one party is not. A model tester found both wrong at first.
 - It lies in a field or a variable, or under a fixed key, and so serves other callers.
 - The call that uses it pays with its own caller's money.
 

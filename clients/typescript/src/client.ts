@@ -179,7 +179,16 @@ export class Client {
       cutReader(this.#roster, this.#options, new AbortController().signal),
     );
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
-    this.#twins = new Twins(this, this.#options.patienceMs);
+    this.#twins = new Twins(
+      {
+        history: this.history.bind(this),
+        owners: this.owners.bind(this),
+        particulars: this.particulars.bind(this),
+        receipt: this.receipt.bind(this),
+        timeAt: (height) => this.#timeAt(height),
+      },
+      this.#options.patienceMs,
+    );
     this.#reviews = new Reviews(
       this,
       (name, minHeight) => this.#agreedOf(name, minHeight, readStanding),
@@ -207,15 +216,20 @@ export class Client {
    */
   submit(deployment: Deployment): Promise<Fate> {
     this.#reviews.add(deployment.trust.reviewed, deployment.intent.program);
-    return deployment.trust.allowFaults === true || this.#reviews.passes(deployment)
-      ? this.#submit(deployment)
-      : this.#reviews.fateOf(deployment).then((fate) => fate ?? this.#submit(deployment));
+    const send = () =>
+      deployment.trust.allowFaults === true || this.#reviews.passes(deployment)
+        ? this.#deliver(deployment)
+        : this.#reviews.fateOf(deployment).then((fate) => fate ?? this.#deliver(deployment));
+    return deployment.mayHaveTwin ? this.#twins.around(deployment, send) : send();
   }
 
-  #submit(deployment: Deployment): Promise<Fate> {
-    return deployment.mayHaveTwin
-      ? this.#twins.around(deployment, () => this.#deliver(deployment))
-      : this.#deliver(deployment);
+  #timeAt(height: number): Promise<number> {
+    return this.#proved(async (peer, signal) => {
+      const proof = await peer.fetch({ path: `/v1/checkpoints/${height}` }, signal);
+      const checkpoint = Decoder.whole(proof, (from) => this.#committee.readCertified(from));
+      demand(checkpoint.height === height, "the checkpoint is not the one that was asked for");
+      return checkpoint;
+    }).then(({ timeMs }) => timeMs);
   }
 
   #deliver(deployment: Deployment): Promise<Fate> {

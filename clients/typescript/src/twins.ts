@@ -13,7 +13,9 @@ const KEPT_MS = 60 * 60_000;
 /** A book is begun afresh as windows move on, so that it does not grow for ever. */
 const BOOK_MS = 10 * 60_000;
 
-type Reader = Pick<Client, "history" | "owners" | "particulars" | "receipt">;
+export type Reader = Pick<Client, "history" | "owners" | "particulars" | "receipt"> & {
+  timeAt(height: number): Promise<number>;
+};
 
 /** Finds such a twin in the payer's history, back to the start of the window. It reads each receipt once. */
 export class Twins {
@@ -131,7 +133,7 @@ class Book {
       await this.#enter(news);
       top = Math.max(top, news[0]?.height ?? 0);
       if (news.length < page.items.length) break;
-      if (!page.more && page.retainedFromHeight > 1 && Date.now() - this.fromMs > KEPT_MS)
+      if (!page.more && !(await this.#isKeptFrom(page.retainedFromHeight)))
         throw failure("pruned", "its payer's history is not kept back to its window's start");
       if (!page.more) break;
       cursor = page.cursor;
@@ -141,6 +143,12 @@ class Book {
       }
     }
     this.#readHeight = top;
+  }
+
+  /** A history that has ended is whole if what is kept begins before the window does. */
+  async #isKeptFrom(oldest: number): Promise<boolean> {
+    if (!(oldest > 1) || Date.now() - this.fromMs <= KEPT_MS) return true;
+    return (await this.client.timeAt(oldest).catch(() => Infinity)) < this.fromMs;
   }
 
   async #enter(news: readonly Receipt[]): Promise<void> {

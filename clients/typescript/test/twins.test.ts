@@ -2,9 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Client } from "../src/client.js";
 import { type Network, payment, Purse, SigningKey } from "../src/index.js";
-import { Twins } from "../src/twins.js";
+import { type Reader, Twins } from "../src/twins.js";
 
 const PAGES = 4;
 const network = { networkId: "00".repeat(32), epoch: 0 } as unknown as Network;
@@ -26,7 +25,7 @@ test("a search that runs out of time goes on at the next try", async () => {
     return { items: [{ receipt }], cursor: String(page + 1), more: page + 1 < PAGES };
   };
   const owners = () => Promise.resolve({ owners: {} });
-  const twins = new Twins({ history, owners } as unknown as Client, 0);
+  const twins = new Twins({ history, owners } as unknown as Reader, 0);
 
   for (let tries = 1; tries < PAGES; tries++)
     assert.equal((await twins.fateOf(invoice))?.kind, "unknown");
@@ -57,7 +56,7 @@ test("an intent that is not found stops only what it may be the twin of, and onl
       owners: () => Promise.resolve({ owners: {} }),
       particulars: () => Promise.resolve(found),
     };
-    return new Twins(client as unknown as Client, 1000);
+    return new Twins(client as unknown as Reader, 1000);
   };
 
   assert.equal(await twinsWith(other).fateOf(invoice), undefined, "another has paid this purse");
@@ -65,4 +64,27 @@ test("an intent that is not found stops only what it may be the twin of, and onl
   assert.equal((await twins.fateOf(invoice))?.kind, "unknown");
   found.set(earlier.id, earlier);
   assert.equal(await twins.fateOf(invoice), undefined);
+});
+
+test("an old window has a verdict if the history that is kept begins before it", async () => {
+  const signer = SigningKey.development(0);
+  const window = { fromMs: 5_000, untilMs: 6_000 };
+  const invoice = payment(network, {
+    signers: [signer],
+    to: Purse.of(signer),
+    amount: 1n,
+    reference: "A",
+    window,
+  });
+  const fateIfKeptFrom = (timeMs: number) => {
+    const client = {
+      history: () => Promise.resolve({ items: [], cursor: "", more: false, retainedFromHeight: 9 }),
+      owners: () => Promise.resolve({ owners: {} }),
+      timeAt: () => Promise.resolve(timeMs),
+    };
+    return new Twins(client as unknown as Reader, 1000).fateOf(invoice);
+  };
+
+  assert.equal(await fateIfKeptFrom(4_000), undefined);
+  assert.equal((await fateIfKeptFrom(5_500))?.kind, "unknown");
 });

@@ -111,13 +111,19 @@ class KeptNamesTest {
     assertThat(verdictOnBuilt(source)).isEqualTo(ofBuilt);
   }
 
-  @Test
-  void butNotIfOnlyItsOwnerCan() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          caller() == deployer(); passes
+          caller() == deployer() or caller() == payer; passes
+          caller() != deployer(); toll-unknown
+          """)
+  void butNotIfOnlyItsOwnersCan(String check, String expected) {
     String source =
         shop("m", "ORDER")
-            .replace(
-                "= { for (@all <- state) {",
-                "= { if (caller() == deployer()) for (@all <- state) {");
-    assertThat(verdictOnBuilt(source)).isEqualTo("passes");
+            .replace("= { for (@all <- state) {", "= { if (" + check + ") for (@all <- state) {");
+    assertThat(verdictOnBuilt(source)).isEqualTo(expected);
   }
 }

@@ -158,13 +158,16 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
     List<Integer> first = checked(preference);
-    return reviews
-        .objectionTo(deployment)
-        .thenCompose(
-            objection ->
-                objection
-                    .map(why -> withheld(deployment, why, first))
-                    .orElseGet(() -> submitAllowingFaults(deployment, first)));
+    return twins.around(
+        deployment,
+        () ->
+            reviews
+                .objectionTo(deployment)
+                .thenCompose(
+                    objection ->
+                        objection
+                            .map(why -> withheld(deployment, why, first))
+                            .orElseGet(() -> deliver(deployment, dispatch.withFollowers(first)))));
   }
 
   /**
@@ -184,7 +187,7 @@ public final class Client implements AutoCloseable {
         .thenCompose(
             proof ->
                 proof != null && !proof.receipt().status().isFinal()
-                    ? submitAllowingFaults(deployment, preference)
+                    ? deliver(deployment, dispatch.withFollowers(preference))
                     : CompletableFuture.completedFuture(
                         proof == null ? unknown : new Result(new Fate.Final(proof), 0, 0, 0, 0)));
   }

@@ -223,9 +223,11 @@ final class Twins {
                 return enter(news)
                     .thenCompose(
                         _ ->
-                            news.size() < page.items().size() || isLast(page)
+                            news.size() < page.items().size()
                                 ? completedFuture(reach(top))
-                                : goOn(new Place(page.cursor(), top), untilNanos));
+                                : page.more()
+                                    ? goOn(new Place(page.cursor(), top), untilNanos)
+                                    : requireKept(page).thenApply(_ -> reach(top)));
               });
     }
 
@@ -238,14 +240,23 @@ final class Twins {
       return read(next, untilNanos);
     }
 
-    private boolean isLast(History page) {
-      if (!page.more()
-          && page.retainedFromHeight() > 1
-          && System.currentTimeMillis() - fromMs > KEPT_MS) {
-        throw failure(
-            ErrorCode.PRUNED, "its payer's history is not kept back to its window's start");
+    /** A history that ends here is whole if what is kept begins before the window does. */
+    private CompletableFuture<Boolean> requireKept(History last) {
+      long oldest = last.retainedFromHeight();
+      if (oldest <= 1 || System.currentTimeMillis() - fromMs <= KEPT_MS) {
+        return completedFuture(true);
       }
-      return !page.more();
+      return client
+          .read(it -> it.checkpoint(oldest))
+          .handle(
+              (proof, _) -> {
+                if (proof == null || proof.checkpoint().timeMs() >= fromMs) {
+                  throw failure(
+                      ErrorCode.PRUNED,
+                      "its payer's history is not kept back to its window's start");
+                }
+                return true;
+              });
     }
 
     private CompletableFuture<?> enter(List<Receipt> news) {

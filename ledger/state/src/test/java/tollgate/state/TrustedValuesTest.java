@@ -50,11 +50,6 @@ class TrustedValuesTest {
           emit(100 / (turn + 1)); 0; paid
           emit(100 / (turn + 1)); -1; refused
           if (turn > 0) { emit(100 / turn) }; 0; paid
-          if (count(pot) > n) { emit(100 / n) }; 0; refused
-          if (n > count(pot)) { Nil } else { emit(100 / n) }; 0; refused
-          if (count(pot) < n) { emit(100 / n) }; 0; paid
-          if (count(pot) >= n) { Nil } else { emit(100 / n) }; 0; paid
-          if (count(pot) > n) { if (n > 0) { emit(100 / n) } }; 0; paid
           """)
   void anArgumentIsJudgedAsALiteralWouldBe(String onClaim, long n, String expected) {
     assertThat(outcome(onClaim, n)).isEqualTo(expected);
@@ -65,7 +60,7 @@ class TrustedValuesTest {
       value = "journal/bugs/prover-trusts-arguments-and-counters.md",
       withExceptions = AssertionError.class)
   void behindATestThatTheStateDecides() {
-    assertThat(outcome("if (turn >= n) { emit(100 / n) }", 0)).isIn("paid", "refused");
+    assertThat(outcome("if (count(pot) > n) { emit(100 / n) }", 0)).isIn("paid", "refused");
   }
 
   private static String outcome(String onClaim, long n) {

@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -41,10 +40,6 @@ import tollgate.prover.flow.Value;
  */
 final class ArgumentFaults {
   private static final Set<Op> COUNTS = Set.of(Op.LENGTH, Op.STACK_COUNT);
-
-  /** Whether each comparison holds if its first operand is the smaller. */
-  private static final Map<Op, Boolean> BELOW =
-      Map.of(Op.LESS, true, Op.LESS_OR_EQUAL, true, Op.GREATER, false, Op.GREATER_OR_EQUAL, false);
 
   private final Flow flow;
   private final Routes routes;
@@ -287,7 +282,7 @@ final class ArgumentFaults {
     return isChosenBy(proc, given, _ -> false);
   }
 
-  /** The same, apart from the tests that these very arguments pass, or let a caller pass. */
+  /** The same, apart from the tests that these very arguments pass. */
   private boolean mayBeKeptFrom(Proc proc, Set<Value> given) {
     return isChosenBy(proc, given, this::isTaken);
   }
@@ -309,8 +304,7 @@ final class ArgumentFaults {
     }
     if (step.around() instanceof Proc.If choice) {
       return flow.literals(List.of(choice.condition()))
-              .equals(List.of(new Data.Bool(step.branch() == 0)))
-          || canBeMet(flow.nesting().resolve(choice.condition()), step.branch() == 0);
+          .equals(List.of(new Data.Bool(step.branch() == 0)));
     }
     if (!(step.around() instanceof Proc.Match match)) {
       return false;
@@ -325,34 +319,6 @@ final class ArgumentFaults {
                       ? target.contains(literal) == (i == step.branch())
                       : i == step.branch() && Terms.matchesAll(pattern);
                 });
-  }
-
-  /**
-   * Whether a test that compares a known number with a count of tokens or a caller's number goes
-   * that way for some value. A counter in the state may be kept from that value by design.
-   */
-  private boolean canBeMet(Expr test, boolean outcome) {
-    if (!(test instanceof Expr.Apply(_, Op op, List<Expr> sides)) || !BELOW.containsKey(op)) {
-      return false;
-    }
-    int free = isFree(sides.getFirst()) ? 0 : 1;
-    List<Data> known = flow.literals(List.of(sides.get(1 - free)));
-    if (!isFree(sides.get(free))
-        || known.size() != 1
-        || !(known.getFirst() instanceof Data.Int(long bound))) {
-      return false;
-    }
-    boolean isBelow = (BELOW.get(op) == (free == 0)) == outcome;
-    boolean mayEqual = (op == Op.LESS_OR_EQUAL || op == Op.GREATER_OR_EQUAL) == outcome;
-    return !isBelow || bound > 0 || (bound == 0 && mayEqual);
-  }
-
-  private boolean isFree(Expr number) {
-    return flow.nesting().resolve(number) instanceof Expr.Apply it
-        ? it.op() == Op.STACK_COUNT
-        : !flow.values(number).isEmpty()
-            && flow.values(number).stream()
-                .allMatch(it -> Flow.isFromCaller(it) && ((Value.Foreign) it).isWhole());
   }
 
   private boolean isChosenBy(Proc proc, Set<Value> given, Predicate<Nesting.Step> isPassed) {

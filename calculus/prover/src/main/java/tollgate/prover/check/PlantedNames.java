@@ -6,8 +6,10 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
+import tollgate.kernel.Proc;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.Lookups;
@@ -63,9 +65,15 @@ final class PlantedNames {
     return behind.stream().filter(it -> !it.isSameTerm(origin)).toList();
   }
 
+  /** To be other than some one party, as under a ban, is no check. */
   private boolean asksWhoCalls(Nesting.Step step) {
-    return flow.nesting().facts(step).stream()
-        .flatMap(it -> List.of(it.left(), it.right()).stream())
-        .anyMatch(it -> flow.nesting().mentions(it, flow.trust::isCaller));
+    Predicate<Expr> names = it -> flow.nesting().mentions(it, flow.trust::isCaller);
+    List<Nesting.Fact> facts =
+        flow.nesting().facts(step).stream()
+            .filter(it -> names.test(it.left()) || names.test(it.right()))
+            .toList();
+    return facts.isEmpty()
+        ? step.around() instanceof Proc.If choice && names.test(choice.condition())
+        : facts.stream().anyMatch(it -> it.op() != Op.NOT_EQUAL);
   }
 }
