@@ -70,7 +70,7 @@ class ForgerTest {
     assertThat(fateOf(forge(Abuse.PAID))).containsExactly(Receipt.Status.EXECUTED);
     assertThat(fateOf(forge(Abuse.REFUSED))).containsExactly(Receipt.Status.REFUSED);
     Deployment orphan = forge(Abuse.ORPHAN);
-    assertThat(fateOf(orphan)).isEmpty();
+    assertThat(desk.cut(1, List.of(orphan)).receipts()).singleElement().matches(Receipt::isQueued);
     assertThat(desk.ledger().isDelayed(orphan.id())).isTrue();
   }
 
