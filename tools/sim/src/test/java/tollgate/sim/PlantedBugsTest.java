@@ -137,7 +137,7 @@ class PlantedBugsTest {
 
   @Test
   void aFreezeThatHoldsInItsOwnCut() throws Exception {
-    plant(SERVICES + "asset/AssetCut.java", "purse).before.isFrozen()", "purse).isFrozen");
+    plant(SERVICES + "asset/AssetCut.java", "purse).isFrozenAt(timeMs)", "purse).isFrozen");
     assertThat(hunt(Traffic.CLUB, Fault.KILL, "coin had a wrong outcome")).isPresent();
   }
 
