@@ -71,6 +71,7 @@
 ## Consensus and the network
 
 - [Consensus: pipelined Simplex with long terms](consensus.md)
+- [A handover under load](a-handover-under-load.md)
 - [The wait: what is left above the wire](the-wait.md)
 - [Blocks that travel with their cut](blocks-with-the-cut.md)
 - [Crews: no single member on a block's way](crews.md)
@@ -102,6 +103,9 @@
 - [The tree, receipts and history, again](shortcuts-and-stretches.md)
 - [Where the time goes in 0.8.0, and what its limits did](where-the-time-goes-in-0.8.0.md)
 - [Where the time goes in 0.9.0](where-the-time-goes-in-0.9.0.md)
+- [Faults at the limits, on real machines](faults-at-the-limits.md)
+- [An overload goes at the pace of nine-tenths](pace-of-nine-tenths.md)
+- [Returns at full load](returns-at-full-load.md)
 - [A third fails at full load, on real machines](full-load-faults-on-real-machines.md)
 - [The figures that release 0.7.0 published](summary-of-0.7.0.md)
 - [A power cut at full load, on real machines](power-cut-on-real-machines.md)

@@ -48,7 +48,7 @@ The longest silence of the whole run was 1.3 s. **The returns are no better than
 A validator is at the present after about 20 s, and then needs as long again before cold code can keep up with the load. The six last were on two machines whose validators trailed with no fault too. They served only as the load ended, 270 s after their start.
 A new disk had 360 s of history to fetch, and fetched it at about 2.5 times the speed at which it was made.
 
-The logs also showed one slow validator giving up receipts that its peers had.
+The logs also showed one slow validator [giving up receipts that its peers had](bugs/slow-validator-gives-up-owed-receipts.md). The causes of each miss, and what was changed after the run and so never ran on 300, are with [the overload](pace-of-nine-tenths.md), [the handover](a-handover-under-load.md) and [the returns](returns-at-full-load.md). The p50 of 17 s in the worst seconds of the return is not explained.
 
 ## The power cut on 96
 

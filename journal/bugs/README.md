@@ -8,53 +8,44 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
+| [In a large committee, a deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soItIsInACommitteeOf200`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentAsTheLinksFail` passes |
 | [A deadline can beat a call that is slow in another contract, and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
-| [A flawed contract is paid through what an earlier plain upgrade left running](earlier-upgrade-hides-a-flawed-callee.md) | none | [`AuditTest.whatAnEarlierPlainUpgradeLeftRunningIsReviewed`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
+| [Among 300 validators, the dearest programs get in at under one a second](dearest-programs-collide.md) | none | [`CommitteeTest.soItDoesOnceTwoHaveEnteredTogether`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) is expected to fail |
 | [An early end dropped a stored service's timer, and its `else` with it](early-end-drops-a-stored-timer.md) | none | [`OutlivingTimersTest`](../../ledger/state/src/test/java/tollgate/state/OutlivingTimersTest.java). [`OldCodeTest.aTimerThatTwoPlacesCouldHaveSetTakesItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.aTimerOfReplacedCodeGetsItsTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.anElseThatOnlyTellsRunsThoughItsLocalsWereNotKept`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) are expected to fail. [`OldCodeTest.norIfItsElseUsesALargeLocal`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) passes |
-| [A sound service is called false once an upgraded import has ended](ended-import-locks-its-importer.md) | none | [`AuditTest.aServiceCanStillBeCalledOnceAnUpgradedImportHasEnded`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), of the part that is fixed |
-| [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) are expected to fail |
 | [The explorer verifies nothing](explorer-shows-the-ledgers-types.md) | K18 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts): "a balance that its validator has changed is not shown" is expected to fail |
-| [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java), [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) are expected to fail |
+| [A deployment of a final block can end without running](final-deployment-may-never-run.md) | none | [`FinalButNeverRunTest.evenIfTheQueueIsLong`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) is expected to fail. [`FinalButNeverRunTest.evenIfItsWindowHasClosed`](../../ledger/state/src/test/java/tollgate/state/FinalButNeverRunTest.java) covers the part that is fixed |
 | [Calls that are refused for free can hold any service, at one call a cut](free-calls-hold-any-service.md) | `free-calls-hold-any-service` | [`QueueDrainsTest.norDoCallsOfAWrongTypeThatImportALittleLess`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) is expected to fail. These cover the part that is fixed: [`QueueDrainsTest.callsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java), [`WaitingTest.freeCallsThatTakeTurnsAtVastImportsHoldNoLineForLong`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
-| [In a full ledger, trials that fail late hold all plain contracts for free](free-trials-hold-plain-contracts.md) | none | [`FullLedgerTest.andHoldNoOtherCallUp`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) is expected to fail. [`FullLedgerTest.trialsThatFailLateShareACut`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) covers the part that is fixed |
 | [A stranger who fills the ledger stops other services' new rows](full-ledger-stops-new-rows.md) | none | [`NoRoomTest.aStrangerWhoFillsTheLedgerStopsNoOtherService`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java) is expected to fail |
 | [A leader that keeps the queue full can keep out a large block for its term](full-queue-excuses-a-censor.md) | none | [`UnrunTest.aFullQueueExcusesNoCensorOfALargeBlock`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) is expected to fail |
+| [At full load, a change of committee makes the furthest region wait over 2 s](handover-makes-payments-wait-twice.md) | none | [`HandoverTest.atFullLoadNoSecondsP99IsOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HandoverTest.java) is expected to fail |
 | [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts). [`HandoverListTest.aCommitteeOf300CanChangeDailyForTwelveYears`](../../network/schema/src/test/java/tollgate/schema/HandoverListTest.java) is expected to fail |
 | [Each ended service leaves a record for good](kept-labels-fill-the-ledger.md) | none | [`AfterTheEndTest.norDoLaterOnes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) is expected to fail |
-| [A payment stood while its order bounced, on a name that an earlier caller had left](name-from-a-map-pays-without-its-order.md) | `name-from-a-map-pays-without-its-order` | [`KeptNamesTest`](../../calculus/prover/src/test/java/tollgate/prover/KeptNamesTest.java). Its `oneWhoseTillAnyCallerCanReplaceIsRefused` is expected to fail |
+| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [Timers that each set two more hold `on end` off](multiplying-timers-hold-off-the-end.md) | none | [`ServiceEndTest.timersThatEachSetTwoMoreDoNotHoldOffTheEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail |
-| [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. The simulator's slow survivors pass. None is expected to fail: it showed on 300 real machines, and the simulator charges only the costs that it is told |
+| [When a third fail at full load, the slowest survivor sets the rate](needed-survivor-is-silent.md) | none | [`LeapsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) has the causes that were found. [`SlowMachinesTest.itWouldBeBetterIfItWentOnAtTheOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowMachinesTest.java) is expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. So are [`OldCodeTest.aBuyerWhoFallsShortHasNoSale`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java), [`OldCodeTest.andAfterALargeOne`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) |
-| [A validator whose links lose its blocks ends a sound leader's term](one-word-ends-a-sound-term.md) | none | [`ObjectionsTest.oneWhoseLinksLoseItsBlocksEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
-| [A draw on an asset can pass a queued freeze](payment-passes-a-queued-freeze.md) | none | [`EarmarksTest.aDrawStaysBehindAQueuedFreeze`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) is expected to fail |
 | [At 833 plain deployments a second, starved validators wait longer than those of 0.7.0](plain-load-slower-than-0.7.0.md) | none | none. It compares the times of two releases on real cores |
+| [Plain output costs no steps](plain-output-costs-no-steps.md) | K32 | [`CutSharesTest.longPlainOutputCostsMoreThanShort`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [The checks pass some plain contracts whose payout always faults](prover-trusts-arguments-and-counters.md) | K85 | [`TrustedValuesTest`](../../ledger/state/src/test/java/tollgate/state/TrustedValuesTest.java). Its `behindATestThatTheStateDecides` is expected to fail |
-| [A call that needs what a queued call will pay it is refused, or takes a later time](queue-refuses-what-a-refund-would-fund.md) | none | [`EarmarksTest.andForWhatAnothersQueuedCallPaysIt`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) is expected to fail |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnMachinesTwiceAsStarved`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
-| [In TypeScript, a saved deployment can go to code that it was not built against](saved-text-skips-the-built-against-check.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts), of the part that is fixed |
-| [A censor whose cuts are slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.andWithinFiveSeconds`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail |
-| [A power cut everywhere silences a loaded network for over 30 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
+| [A censor whose cuts are very slow takes over 5 s to replace](slow-cuts-put-off-a-skip.md) | none | [`BrakeTest.evenIfEachCutTakesNearlyASecond`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) is expected to fail. `andWithinFiveSeconds` passes on twelve seeds |
+| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
+| [A power cut everywhere silences a loaded network for about 20 s](slow-start-after-a-power-cut.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A stranger who listens on an open name can have others' calls on it refused](squatter-has-calls-refused.md) | none | [`SquattersTest.andBesideOneThatHas`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java), [`SquattersTest.aTollDoesNotStopAProgramThatWasBuiltBeforeIt`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) are expected to fail |
 | [The targets for waits and rates are missed](targets-are-missed.md) | none | none. Speed is shown by benchmarks, and [the manual](../../docs/performance.md#repeating-them) says how to repeat them |
-| [A payment can be refused as `twin` though its queued twin is then refused too](twin-of-a-queued-call-is-called-paid.md) | none | [`BareIdsTest.aTwinIsCalledPaidOnlyIfOneRuns`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) is expected to fail |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
-| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
-| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
-| [Timers that each set two more hold `on end` off](multiplying-timers-hold-off-the-end.md) | none | [`ServiceEndTest.timersThatEachSetTwoMoreDoNotHoldOffTheEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) is expected to fail |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
-| [Plain output costs no steps](plain-output-costs-no-steps.md) | K32 | [`CutSharesTest.longPlainOutputCostsMoreThanShort`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
-| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
-| [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
 
@@ -78,14 +69,14 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A purse that an earlier release bound to a program with imports takes any pins](old-bound-purse-takes-any-pins.md) | none | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) holds the way out. [`OldCodeTest.theKeyOfABoundPurseCannotPayAServiceOfItsOwn`](../../ledger/state/src/test/java/tollgate/state/OldCodeTest.java) is expected to fail: the key pays all 900 to a service of its own |
 | [A network keeps the flaws of its old rules until it switches](old-rules-keep-their-flaws.md) | none | none is expected to fail. Released rules never change, so nothing could make one pass. Each linked bug has a test of its fix |
+| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
+| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [Cuts that everyone has pruned are lost, and a network that lacks some cannot be replayed](pruned-cuts-cannot-be-replayed.md) | K10 | [`LastCopyTest.aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) shows a late archive's gap |
-| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Images of over half the disks, on rebooted machines, can fork history](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended |
-| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
-| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19, K16 | none: the fault is in released builds |
 
 ## Fixed
@@ -96,46 +87,80 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [An account file did not find its keys through a link](account-file-loses-its-keys-through-a-link.md) | `account-file-loses-its-keys-through-a-link` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [`account show` said that a revoked key signs for a second purse](account-show-names-a-revoked-key-for-a-second-purse.md) | `account-show-names-a-revoked-key-for-a-second-purse` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [An archive that sees a fork keeps the other branch's cuts](archive-keeps-the-other-branchs-cuts.md) | `archive-keeps-the-other-branchs-cuts` | [`ForkTest.anArchiveKeepsNoCutOfAnotherBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [The audit excused a timely call that was refused as late](audit-excuses-a-timely-call-refused-as-late.md) | K71 | [`ServicesAuditTest.aCallThatWasQueuedInTimeIsRefusedAsLate`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java), and `aLedgerThatQueuesNearlyAllIsClean` beside it |
 | [The audit blamed the ledger for refusing a bid behind a queued close](audit-misjudges-a-bid-behind-a-queued-close.md) | none | [`ServicesAuditTest.soMayOneBeInTheCutOfItsCloseOnlyIfThatWasQueued`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
 | [The brake keeps a lying leader from being replaced](brake-shields-a-lying-leader.md) | none | [`BrakeTest`](../../network/consensus/src/test/java/tollgate/consensus/BrakeTest.java) |
+| [TypeScript never paid a service that was built against an upgraded import](build-against-an-upgraded-import-is-refused.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
+| [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [A busy account's payment with a chosen nonce was never sent](busy-account-can-never-pay.md) | `money/busy-account-can-never-pay` | [`twins.test.ts`](../../clients/typescript/test/twins.test.ts). The Java library has the same change, and no test of it |
+| [Under load, a new disk fills no faster than history is made](busy-new-disk-never-fills.md) | `busy-new-disk-never-fills` | [`BackfillTest.heightsOfAFullLoadComeFromAfarFourTimesAsFastAsTheyAreMadeAndOnlyOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LackedCutsTest.aBusyNewDiskIsReadySoonAfterItServes`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
 | [A caller could give a call's arguments false names](call-misnames-its-arguments.md) | none | [`TrailTest.aStandardCallThatMisnamesItsArgumentsNeverRuns`](../../tools/cli/src/test/java/tollgate/cli/user/TrailTest.java) |
+| [A guardian can take an account while its cancel waits for a sponsor's funds](cancel-waits-for-funds-outside-its-line.md) | `revocation-refused-as-queue-full` | [`EarmarksTest.aFinishStaysBehindACancelWhoseSponsorWaitsForItsFunds`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java), [`EarmarksTest.thoughTheThiefFillsThePursesRoomAmongTheDelayed`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
+| [A payment is refused in the cut that runs the one which funds it](chain-of-payments-is-refused.md) | `chain-of-payments-is-refused` | [`EarmarksTest.andForWhatThatOnePaysOn`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [A follower of a follower calls heights of seconds ago pruned](chained-follower-calls-new-receipts-pruned.md) | `chained-follower-calls-new-receipts-pruned` | [`ChainedFollowersTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChainedFollowersTest.java), [`DenialsTest.followersWaitForASourceThatSeeksUnlessTheyWaitInACircle`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java) |
+| [A skipped price compiled if the change went to the caller by a result, a tuple or a cell](change-in-other-words-hides-a-price.md) | none | [`MovesTest.noLaterPaymentHidesASkippedPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A reopened ledger lost the plain contracts' clock, if none had run yet](clock-is-lost-before-the-first-run.md) | none | [`ExtremeHistoriesTest.aReopenedLedgerHasTheClockOfOneThatHasRunNothing`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
+| [The simulator's club took a queued receipt for a run](club-takes-queued-for-run.md) | none | [`SimulationTest.servicesThatCallCollectSendUpgradeAndEndKeepThem`](../../tools/sim/src/test/java/tollgate/sim/SimulationTest.java) |
 | [A payment stood while its order on a computed name bounced](computed-name-pays-without-order.md) | `computed-name-pays-without-order` | [`OffersTest.aPaymentDoesNotOutliveItsOrder`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java). [`SquattersTest.noShopIsPaidWhoseOrderBounced`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
+| [After an outage, every door let its whole crowd in](crowds-enter-at-every-door.md) | none | [`WideBacklogTest.afterAnOutageTheCrowdsAtAllDoorsDoNotEnterAtOnce`](../../network/validator/src/test/java/tollgate/validator/door/WideBacklogTest.java) |
 | [A deadline beat the short call of a payer with many runs](deadline-beats-a-busy-payer.md) | none | [`WaitingTest.aDeadlineWaitsForTheCallOfABusyPayer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [One liar's dear blocks make payments wait under honest leaders](dear-blocks-stall-honest-leaders.md) | none | [`DearLanesTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearLanesTest.java) |
 | [A liar's small calls of a program with many names make every payment wait](dear-calls-stall-honest-leaders.md) | `liars/dear-calls-stall-honest-leaders` | [`VerdictsTest.aCheckMakesNoneOfAnEntrysNames`](../../network/validator/src/test/java/tollgate/validator/execution/VerdictsTest.java) and [`IntakeTest.copiesOfACallWithManyNamesShareOneCall`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java). They count bytes allocated |
+| [Payments that wait for funds are queued after their window, and run](delayed-payments-run-after-their-window.md) | `delayed-payments-run-after-their-window` | [`WaitingTest.whatWaitsForFundsExpiresThoughACutHasNoTimeToRefuseItAll`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [Doors turned a revocation away in a full ledger, or behind its own payer](doors-turn-away-a-revocation.md) | `full-ledger-turns-away-a-revocation`, K33 | [`WaitingTest.aPayerWhosePlacesAreAllTakenCanStillChangeItsKeys`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A flawed contract was paid through what an earlier plain upgrade left running](earlier-upgrade-hides-a-flawed-callee.md) | none | [`AuditTest.whatAnEarlierPlainUpgradeLeftRunningIsReviewed`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
+| [A call to a queued service loses its time after 10 s](early-call-loses-its-time-after-ten-seconds.md) | none | [`WaitingTest.aCallKeepsItsTimeHoweverLongItsServiceIsQueued`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A sound service was called false once an upgraded import had ended](ended-import-locks-its-importer.md) | none | [`AuditTest.aServiceCanStillBeCalledOnceAnUpgradedImportHasEnded`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
+| [An ended service keeps all later payments, if one comes in the cut in which it goes](ended-service-keeps-late-payments.md) | `ended-service-keeps-late-payments` | [`AfterTheEndTest.norDoesOneInTheCutInWhichItGoes`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) |
+| [An ended service kept stray assets](ended-service-keeps-stray-assets.md) | `ended-service-keeps-stray-assets` | [`AssetsTest.anAssetThatAServiceDoesNotNameGoesToItsHeirToo`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java), and the four after it. [`AfterTheEndTest.aLatePaymentDoesNotStayAtItsAddress`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.norDoesOneInAnAsset`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java), [`AfterTheEndTest.aFrozenHeirIsPaidAtTheThaw`](../../ledger/state/src/test/java/tollgate/state/AfterTheEndTest.java) |
 | [The explorer misreported refusals, signers and values](explorer-misreports-signers-and-values.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [In TypeScript, calls that were read from `feed` lost their arguments' names](feed-loses-arguments-names.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A validator that was still filling called an intent `pruned`](filling-node-calls-intents-pruned.md) | none | [`InquiriesTest`](../../network/validator/src/test/java/tollgate/validator/InquiriesTest.java) |
+| [Delayed calls on an account's purse hold its cancel or revocation off](finish-passes-a-delayed-cancel.md) | `finish-passes-a-delayed-cancel`, `revocation-waits-behind-delayed-calls` | [`RecoveryTest.delayedCallsOnItsPurseDoNotHoldACancelOff`](../../ledger/state/src/test/java/tollgate/state/RecoveryTest.java) |
+| [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`HandoverTest.theFirstCutGoesToEveryoneAndItsBlocksToTheRelays`](../../network/consensus/src/test/java/tollgate/consensus/HandoverTest.java) |
 | [A payment that an account's first key built again paid twice](first-key-pays-twice.md) | `money/first-key-pays-twice` | [`AccountsTest.soDoesOneThatTheAccountsFirstKeyBuildsAgain`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), and its twin in [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [One tiny leap put a snapshot off by ten seconds](first-tiny-leap-puts-off-a-snapshot.md) | none | [`LeapsTest.trueButTinyLeapsDoNotKeepOneFromASnapshot`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [A `return` in a cell's first value left later cells blank](first-value-return-skips-cells.md) | `contracts/first-value-return-skips-cells` | [`HonestServicesTest.noFirstValueReturnsBeforeTheOthersAreSet`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `theAdviceForAFirstValueThatCanFailGivesSoundCode` |
+| [A neighbour's forged copy makes a forwarder drop a block](forged-copy-ends-a-stand-by.md) | none | [`SavingsTest.norDoesANeighboursForgedCopyMakeItDropTheSoundOne`](../../network/consensus/src/test/java/tollgate/consensus/SavingsTest.java) |
+| [A fork's evidence can lack the certificate for our own cut](forks-evidence-lacks-our-tip.md) | none | [`SavingsTest.aForksEvidenceHoldsTheFinalizationThatWasRiding`](../../network/consensus/src/test/java/tollgate/consensus/SavingsTest.java) |
+| [In a full ledger, trials that fail late hold all plain contracts for free](free-trials-hold-plain-contracts.md) | none | [`FullLedgerTest.trialsThatFailLateShareACutAndPayForTheirSteps`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) |
 | [In a full ledger an escrow refunded the shipper although delivery was confirmed](full-ledger-turns-an-escrow.md) | `K3-full-ledger-turns-an-escrow`, K3 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A door could take a copy of a delayed deployment for a new one](glimpse-takes-delayed-for-new.md) | none | [`GlimpseTest.oneThatWaitsInTheLedgerIsNotNew`](../../ledger/state/src/test/java/tollgate/state/GlimpseTest.java) |
 | [A slip could name a guardian whom no one holds](guardian-in-hexadecimal.md) | `guardian-in-hexadecimal` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A validator at half the network's speed sometimes opened its door](half-speed-passes-its-trial.md) | none | [`LeapsTest.aSlowValidatorStaysNearAndShutsItsDoorUntilItKeepsUp`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
+| [At full load, a new epoch's first leader is skipped](handover-at-full-load.md) | none | [`HandoverTest`](../../network/consensus/src/test/java/tollgate/consensus/HandoverTest.java) |
 | [Doors admit heavy calls far faster than they run, until the queue stops all payments](heavy-calls-are-admitted-without-limit.md) | none | [`HeavyCallsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/HeavyCallsTest.java), [`QueueRoomTest`](../../network/validator/src/test/java/tollgate/validator/door/QueueRoomTest.java) |
 | [A heavy entry beside a long queue halted every validator](heavy-entry-behind-a-queue-halts-all.md) | `ledger/payout-behind-a-queue-halts-all`, `limits/long-queue-and-a-large-call-halt-all` | [`QueueAtItsLimitsTest.entriesThatOutweighWhatTheQueueLeavesOfACutRunLater`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java), and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [An honest upgrade's source was called false](honest-upgrade-called-false.md) | `contracts/honest-upgrade-called-false`, `user/upgrade-posts-code-that-call-then-refuses` | [`HonestServicesTest.anUpgradeOfAServiceWhoseTimerMayAbortHasATrueSource`](../../calculus/prover/src/test/java/tollgate/prover/HonestServicesTest.java), and `soHasOneWhoseImportsFileGivesOtherCostsThanTheLedger` |
 | [A node below `minHeight` denies a confirmed deployment on the intent routes](intent-read-ignores-min-height.md) | `intent-read-ignores-min-height` | [`MinHeightTest`](../../network/api/src/test/java/tollgate/api/MinHeightTest.java) |
 | [A lane owed for a program that only others had queued](lane-owes-for-others-program.md) | none | [`WaitingTest.aLaneOwesForAProgramOnlyWhileItHasACallOfItQueued`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [With a ledger larger than its cache, a validator cannot leap to the present](large-ledger-leaps-too-little.md) | `large-ledger-leaps-too-little` | [`LongLeapTest`](../../ledger/state/src/test/java/tollgate/state/store/LongLeapTest.java) holds the memory of a long leap. The time was [measured on real processes](../returns-at-full-load.md#a-large-ledger) |
 | [In a full ledger, a later call fired a deadline ahead of an earlier timer](late-call-on-trial-passes-a-timely-timer.md) | `late-call-on-trial-passes-a-timely-timer` | [`WaitingTest.aLaterCallOnTrialStaysBehindAnEarlierTimer`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A change of owners whose receipt was late left no account file](late-key-change-leaves-no-account-file.md) | `late-key-change-leaves-no-account-file` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A payment that waits for an earmark is passed by its payer's smaller calls](later-calls-pass-one-that-waits-for-an-earmark.md) | none | [`EarmarksTest.laterCallsDoNotPassOneThatWaitsForAnEarmark`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [A later payment hid a skipped price](later-payment-hides-a-skipped-price.md) | `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.noLaterPaymentHidesASkippedPrice`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
+| [A leader drops the requests of a region whose crew has failed](leader-drops-a-regions-requests.md) | none | [`CrewsTest.aThirdThatPassNothingOnDelayFewBlocks`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java), on twelve seeds |
 | [A thief's guardian outlived the replacement of a leaked key](leaked-keys-guardian-outlives-its-replacement.md) | `leaked-keys-guardian-outlives-its-replacement` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`DescriptionTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/DescriptionTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [A validator that trails at a handover runs old cuts for a minute](leap-stops-at-a-handover.md) | none | [`LeftBehindTest.oneThatKeepsUpOnlyByLeapsLeapsToTheHandover`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [Two power cuts lost confirmed receipts for good, with every disk whole](leaps-after-power-cuts-lose-receipts.md) | none | [`SkippedHeightsTest.theServerOfEveryonesLeapLosesPowerToo`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A validator that leaves the committee deletes its last cuts](leaver-drops-its-last-cuts.md) | `leaver-drops-its-last-cuts` | [`RunningHandoverTest.aLeaverKeepsItsLastCutsThoughItsPowerFails`](../../tools/sim/src/test/java/tollgate/sim/stories/RunningHandoverTest.java) |
+| [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
+| [A liar's entry can declare negative work to every door](liar-declares-negative-work.md) | none | [`QueueDrainsTest.aNegativeNumberInPlaceOfAListDeclaresNoWork`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) |
 | [One validator's word made `account show` name a revoked key](liar-hides-a-replaced-owner.md) | `liar-hides-a-replaced-owner` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [One liar's blocks run honest validators out of heap](liars-blocks-fill-honest-heaps.md) | none | [`LiarsHeapTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LiarsHeapTest.java) |
 | [The libraries paid a contract that the command refuses to call](libraries-pay-a-flawed-contract.md) | K8 | [`FlawedCalleeTest`](../../tools/cli/src/test/java/tollgate/cli/user/FlawedCalleeTest.java), [`AuditTest.nothingIsSentToAFalseSourceByAnyWay`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`AuditTest.aLibraryThatHasPaidAServiceStopsOnceAnUpgradeBringsAFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A limited key could not be given a method of `lot/7`](limited-key-cannot-name-a-label-with-a-slash.md) | `limited-key-cannot-name-a-label-with-a-slash` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A limited key signed a file that could never run](limited-key-signs-a-file-that-can-never-run.md) | `limited-key-signs-a-file-that-can-never-run` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [Restored disks fork with no reboot, if systemd has cleared shared memory](logout-lets-restore-fork.md) | `logout-lets-restore-fork` | [`SharedVoteTraceTest.theLastVoteOutlastsALogoutButNotAnErasure`](../../network/node/src/test/java/tollgate/node/host/SharedVoteTraceTest.java) |
+| [When a third go silent, a lost cut ends a sound leader's term](lost-cut-ends-a-sound-term.md) | none | [`HealingTest.thoseWhoRejoinLinkByLinkCostTheOthersNothing`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), on twelve seeds |
 | [A bid was refused by a lot that another service's timer was about to extend](lot-is-called-retired-before-its-extension.md) | none | [`TimersInLineTest.aLotIsNotCalledRetiredWhileAnotherServicesTimerMayExtendIt`](../../ledger/state/src/test/java/tollgate/state/TimersInLineTest.java) |
 | [Under `nice`, a validator that ran as root raised its background threads above the rest](lowering-a-priority-raised-it.md) | none | [`BackgroundPriorityTest.aThreadThatIsAlreadyLowerStaysSo`](../../network/node/src/test/java/tollgate/node/BackgroundPriorityTest.java) |
 | [In a full ledger the merge ran calls](merge-runs-a-call.md) | K87 | [`WaitingTest.inAFullLedgerADeadlineWaitsForACallThatAwaitsItsTrial`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A payment stood while its order bounced, on a name that an earlier caller had left](name-from-a-map-pays-without-its-order.md) | `name-from-a-map-pays-without-its-order`, `name-in-a-closure-pays-without-its-order` | [`KeptNamesTest`](../../calculus/prover/src/test/java/tollgate/prover/KeptNamesTest.java) |
 | [`name` said that another could take an ended service's label](name-says-another-can-take-the-label.md) | `name-says-another-can-take-the-label` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [After a third go silent, a needed voter asks them one by one](needed-voter-asks-the-dead.md) | none | [`ElectionTest.aStandInsFirstCutTakesWhatHasWaitedAndNeedsNoFetch`](../../network/consensus/src/test/java/tollgate/consensus/ElectionTest.java), on twelve seeds |
+| [A validator on a new disk builds the genesis before it fetches the present](new-disk-builds-the-genesis.md) | `new-disk-builds-the-genesis` | [`ComingBackTest.itBuildsNoGenesisThoughItHasAMark`](../../tools/sim/src/test/java/tollgate/sim/stories/ComingBackTest.java) |
+| [A new disk can wait a minute before it fetches any cut](new-disk-waits-for-a-cut-to-age.md) | `new-disk-waits-for-a-cut-to-age` | [`LackedCutsTest.aNewDiskThatHasLeaptDoesNotWaitForItsCutsToAge`](../../tools/sim/src/test/java/tollgate/sim/stories/LackedCutsTest.java) |
 | [When the last validator stops, the critical alert clears](no-critical-alert-when-all-are-down.md) | `no-critical-alert-when-all-are-down` | [`alerts.test.yml`](../../examples/monitoring/alerts.test.yml) |
 | [Five other refusals are tagged `no-room`](no-room-has-six-meanings.md) | none | [`NoRoomTest.aCeilingIsNotTakenForAFullLedger`](../../ledger/state/src/test/java/tollgate/state/NoRoomTest.java), and one assertion in the tests of each other reason |
 | [TypeScript stopped paying a service when its import was upgraded](notice-does-not-cover-an-importer.md) | none | [`AuditTest.theReviewOfAnImporterCoversTheCodeThatIsPostedForItsImport`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
@@ -148,26 +173,34 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Any one liar in a crew silences it](one-liar-silences-its-crew.md) | none | [`CrewsTest.norDoThoseThatAtOnceTellTheirCrewsToStandDown`](../../network/consensus/src/test/java/tollgate/consensus/CrewsTest.java) |
 | [One outage during `ServiceMethod.find` made that method refuse every call](one-outage-breaks-a-java-method.md) | none | [`AuditTest.aLibraryThatHasPaidAServiceStopsOnceAnUpgradeBringsAFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), of a flaw that an upgrade can mend. No test cuts the link |
 | [One owner's damaged key file stopped the other two](one-owners-key-file-blocks-the-other-two.md) | `one-owners-key-file-blocks-the-other-two` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A validator whose links lose its blocks ends a sound leader's term](one-word-ends-a-sound-term.md) | none | [`ObjectionsTest.oneWhoseLinksLoseItsBlocksEndsNoTerm`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
 | [Bids were refused for good by an auction that then went on](open-auction-is-called-retired.md) | `open-auction-is-called-retired` | [`WaitingTest.aBidAfterTheFirstCloseWaitsForOneThatPutsItOff`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [In TypeScript an outside key could not pay or sponsor a file](outside-key-cannot-sponsor-or-pay-a-file.md) | `outside-key-cannot-sponsor-or-pay-a-file` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [The libraries gave an outside key its address before it had signed anything](outside-key-gets-an-address-untested.md) | none | [`CredentialTest`](../../foundation/crypto/src/test/java/tollgate/crypto/CredentialTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [An overload left the slowest third of the validators behind](overload-uses-up-the-fault-limit.md) | none | [`UnevenOverloadTest`](../../tools/sim/src/test/java/tollgate/sim/stories/UnevenOverloadTest.java) |
 | [A liar that padded true changes kept a returning validator leaping](padded-leaps-keep-a-validator-behind.md) | none | [`LeapsTest.theOnlyNeighbourIsNotAskedAgainAndAgainIfItsTrueChangesTakeLongToMake`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [Behind a balancer of followers, a table of several pages cannot be read](pages-fail-behind-a-balancer.md) | `pages-fail-behind-a-balancer` | [`inquiries.txt`](../../vectors/inquiries.txt) |
 | [A passkey whose signatures validators refuse got an address](passkey-that-cannot-sign-gets-an-address.md) | `passkey-that-cannot-sign-gets-an-address` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
 | [A passkey with no public key got an address that no one could spend](passkey-with-no-public-key-loses-money.md) | `passkey-with-no-public-key-loses-money` | [`passkey.test.ts`](../../clients/typescript/test/passkey.test.ts) |
+| [A draw on an asset can pass a queued freeze](payment-passes-a-queued-freeze.md) | none | [`EarmarksTest.aDrawStaysBehindAQueuedFreeze`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java), [`EarmarksTest.andBehindAQueuedThaw`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java), [`EarmarksTest.drawsFollowAnIssuerOnlyWhileItsOwnCallersWait`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [`no-receipt` gave a last moment, and the payment ran after it](payment-runs-after-its-last-moment.md) | `payment-runs-after-its-last-moment` | [`StallTest`](../../tools/cli/src/test/java/tollgate/cli/user/StallTest.java) |
 | [A later payment can pass a queued call that needs the same money](payments-pass-queued-calls.md) | none | [`WaitingTest.aBidderCannotCallAQueuedBidOffByEmptyingItsPurse`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java), [`EarmarksTest`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [Posting an upgrade that adds an import made the queued calls behind it late](posted-upgrade-makes-timely-bids-late.md) | `posted-upgrade-makes-timely-bids-late` | [`WaitingTest.norDoesAnUpgradeThatAddsAnImportTakeItsTimeAway`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [After a power cut, validators leap over their last cuts, so one replaced disk loses those](power-cut-leaves-one-copy-of-cuts.md) | `power-cut-leaves-one-copy-of-cuts` | [`SkippedHeightsTest.andNoCutGoesWithThatDisk`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java), and `norDoesOneThatFetchesASnapshotDropThem` |
 | [The compiler passed a price that is skipped in a timer, or whose change it could not follow](price-skipped-in-a-timer.md) | part of `contracts/later-payment-hides-a-skipped-price` | [`MovesTest.norIsAPriceSkippedInATimerThatWasHandedTheStack`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), and the three tests after it |
 | [A guardian's proposal read as the account's own call](proposal-passes-for-the-owners.md) | `proposal-passes-for-the-owners` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A flood gets a bid refused that its own queued withdrawal funds](queue-refuses-a-bid-that-its-withdrawal-funds.md) | `queue-refuses-a-bid-that-its-withdrawal-funds` | [`EarmarksTest.aCallWaitsForWhatItsPayersQueuedCallBringsIn`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
+| [A call that needs what a queued call will pay it is refused](queue-refuses-what-a-refund-would-fund.md) | none | [`EarmarksTest.andForWhatAnothersQueuedCallPaysIt`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java), [`EarmarksTest.anOverdrawnCallHoldsNothingUpAndIsRefusedOnceAllBeforeItHaveRun`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java), [`EarmarksTest.anOverdrawnCallThatIsFundedLaterTakesALaterTime`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [One liar's queue shuts every lane](queue-shuts-all-lanes.md) | none | [`UnrunTest.aLaneWithinItsShareFitsWhateverAnotherOwes`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
 | [A late bid passed the close because it had been queued for 10 s](queue-uses-up-the-patience-for-timers.md) | none | [`TimersInLineTest.aLateBidThatWaitedForLongStillWaitsForTheTimersBeforeTheClose`](../../ledger/state/src/test/java/tollgate/state/TimersInLineTest.java) |
 | [A timely bid was lost if a service passed it on](queued-bid-loses-through-a-broker.md) | `K1-queued-bid-loses-through-a-broker`, K1 | [`WaitingTest.aPlainDeadlineWaitsForABidThatAServicePassesOn`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A queued deployment was told "it was not sent", and the examples retried until it expired](queued-call-is-told-it-was-not-sent.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A queued deployment that outlived its long window halted every validator](queued-call-outlives-its-window.md) | `halts/queued-call-outlives-its-window-and-halts-all` | [`QueueAtItsLimitsTest.aQueuedRunOutlivesItsLongWindow`](../../ledger/state/src/test/java/tollgate/state/QueueAtItsLimitsTest.java) and `aQueuedPaymentRunsInTheCutThatRefundsItsId`, and [`ExtremeHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/ExtremeHistoriesTest.java) |
 | [A timely bid failed the test of `now()`](queued-call-sees-a-late-clock.md) | `K14-queued-call-sees-a-late-clock`, K14 | [`WaitingTest.aQueuedCallSeesTheTimeAtWhichItWasFinal`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A queued bid that asked for more time closed the auction](queued-extension-closes-an-auction.md) | `queued-extension-shuts-out-timely-calls` | [`WaitingTest.queuedBidsThatAskForMoreTimeThanIsLeftDoNotCloseTheLot`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A flawed contract was paid while its own deployment was queued](queued-pin-skips-the-review.md) | none | [`ReviewsTest`](../../clients/java/src/test/java/tollgate/client/ReviewsTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A queued run's receipts came out of order, and missed its signers](queued-runs-receipts-mislead.md) | `follow-up-comes-before-the-final-receipt`, `signer-never-hears-how-a-long-run-ended`, `queued-long-run-lacks-whole-run` | [`WaitingTest.aQueuedRunGetsItsReceiptsInOrderAndItsSignerHearsOfTheFirstAndLast`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
+| [A validator that has stopped for a short disk fills it when it goes on](rationed-validator-fills-its-disk.md) | `rationed-validator-fills-its-disk` | [`SmallDiskTest.norDoesItFillItsDiskWithTheBacklog`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [A payment that was built again paid twice, after its key was renewed](rebuilt-payment-pays-twice.md) | `rebuilt-payment-pays-twice` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A recovery from disaster hung if both survivors had just leapt](recovery-hangs-after-survivors-leapt.md) | none | [`SkippedHeightsTest.aRecoveryEndsThoughBothSurvivorsHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A guardian took an account although its cancel was final in time](recovery-overtakes-a-final-cancel.md) | `recovery-overtakes-a-final-cancel` | [`WaitingTest.aFinishStaysBehindACancelThatWasFinalInTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
@@ -180,31 +213,44 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A fast clock waived the review of a call that was retried](retry-pays-a-flawed-contract.md) | none | [`ReviewsTest`](../../clients/java/src/test/java/tollgate/client/ReviewsTest.java), [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
 | [A change of keys waits for the thief's queued call](revocation-waits-for-the-thiefs-earmark.md) | `revocation-waits-for-the-thiefs-earmark` | [`EarmarksTest.aChangeOfKeysStopsACallThatHasEarmarkedTheWholePurse`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [After a rolling restart, a needed validator could not catch up](rolling-restart-strands-a-needed-validator.md) | none | [`SkippedHeightsTest.oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
+| [In TypeScript, a saved deployment lost the grounds on which it may be sent](saved-text-skips-the-built-against-check.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
+| [A saved payment was called expired, though its twin had paid](saved-twin-expires-though-paid.md) | `saved-twin-expires-though-paid` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), for the library and for the command, which uses Java's |
 | [A second owner's key was recorded as the caller](second-owners-key-is-recorded-as-the-caller.md) | `second-owners-key-is-recorded-as-the-caller` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [A sender can call a queued plain call off by closing its payee's purse](sender-calls-off-by-a-rising-deposit.md) | none | [`EarmarksTest.aSenderCannotCallAPlainCallOffByClosingItsPayeesPurse`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [A service with a timer in every cut never left the queue](service-with-timers-never-leaves-the-queue.md) | `service-with-timers-never-leaves-the-queue` | [`WaitingTest.theQueueDrainsThoughATimerIsDueInEveryCut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A disk that is short for a moment loses all receipts older than an hour](short-disk-drops-receipts-before-cuts.md) | `short-disk-drops-receipts-before-cuts` | [`SmallDiskTest.aSuddenShortageTakesNoReceiptWhileCutsCanEndIt`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`SmallDiskTest.receiptsGoOneFileAtATimeAndOnlyUntilTheShortageEnds`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [A short receipt could wait for the next cut](short-receipt-waits-for-the-next-cut.md) | none | [`ShortReceiptsTest.itDoesSoWhenTheFinalizationComesLast`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [`sign` did not show for whom a key signs](sign-hides-the-caller.md) | `sign-hides-the-caller` | [`DescriptionTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/DescriptionTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [The command waited for a signer's child](signer-that-starts-an-agent-hangs.md) | `signer-that-starts-an-agent-hangs` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A validator never fetched the cuts that it had skipped](skipped-cuts-were-never-fetched.md) | none | [`SkippedHeightsTest.skippedCutsAreFetchedLaterThoughOneSourceLies`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [A validator called a deployment `unknown` while it was still fetching its receipt](skipped-intent-is-denied.md) | none | [`LeapsTest.whatWasLeaptOverIsNeverDeniedAndItsCutComesFromOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/LeapsTest.java) |
 | [`spares` counts a validator whose disk is too slow to vote in time](slow-disk-counts-as-spare.md) | `slow-disk-counts-as-spare` | [`WhoIsOutTest.ifThereIsASpareThenOneMoreCanStop`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
 | [On a slow disk, the wait for one leap to be saved causes more leaps](slow-save-causes-another-leap.md) | none | [`SlowLandingTest.theWaitForOneLeapToBeSavedIsNoReasonForAnother`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLandingTest.java) |
+| [A slow validator takes its peers' silence to mean that its owed receipts are pruned](slow-validator-gives-up-owed-receipts.md) | `slow-validator-gives-up-owed-receipts` | [`OwedReceiptsTest`](../../network/validator/src/test/java/tollgate/validator/history/OwedReceiptsTest.java) |
 | [A sound plain program with a stack in a map could be refused as unsafe](stack-in-a-map-refused-as-bytes.md) | none | [`AuditTest.aStackInAMapBesideACallersNumberIsNoFlaw`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java), [`SoundSourcesTest`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java) |
+| [A starved TypeScript stream of a busy subject lags, if each cut has other voters](starved-typescript-streams-lag.md) | K40 | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A statement put each of a service's references on every payment to that payee](statement-books-an-invoice-on-other-payments.md) | `statement-books-an-invoice-on-other-payments` | [`PaymentReportsTest.eachInvoiceOfABatchIsBookedOnce`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`BookingTest`](../../ledger/protocol/src/test/java/tollgate/protocol/BookingTest.java) |
 | [`statement` crashed for a purse with over 100 assets](statement-crashes-past-100-assets.md) | `statement-crashes-past-100-assets` | [`PaymentReportsTest.aStatementHasMoreThanAPageOfAssets`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [After a handover, `statement --against` refused a true balance](statement-refuses-its-own-balance-after-a-handover.md) | `statement-refuses-its-own-balance-after-a-handover` | [`PaymentReportsTest.aBalanceFromAfterAHandoverSuitsAnOlderNetworkFile`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [One token from a stranger broke TypeScript's `particulars` for a whole page](stranger-breaks-particulars.md) | `stranger-breaks-particulars` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [A stranger's text showed as the payer's, on money that a service paid](stranger-writes-a-payers-reference.md) | `stranger-writes-a-payers-reference` | [`PaymentReportsTest.whatAServiceCollectsHasNoPayersReference`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [`submit` paid, and then exited with an error](submit-fails-after-paying.md) | `submit-fails-after-paying` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [`submit` skipped the review on a machine whose clock was ahead](submit-skips-the-review-on-a-fast-clock.md) | `submit-skips-the-review-on-a-fast-clock` | [`AuditTest.thisMachinesClockDoesNotWaiveTheChecks`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
+| [At the switch to rules 9, a contract's `now()` goes back](switch-turns-a-services-clock-back.md) | `switch-turns-a-services-clock-back` | [`WaitingTest.whatRules8QueuedIsInTimeForAnEndButShowsNoContractAnEarlierTime`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
 | [A call with a thousand rows was refused in an empty ledger](thousand-rows-are-refused.md) | none | [`LateCallsTest.andACallThatGoesThroughAThousandRows`](../../ledger/state/src/test/java/tollgate/state/LateCallsTest.java) |
+| [Prefetching a page could throw on the thread that runs cuts](touch-of-a-page-races-its-seal.md) | none | [`PageTest`](../../ledger/state/src/test/java/tollgate/state/store/PageTest.java) |
+| [A payment can be refused as `twin` though its queued twin is then refused too](twin-of-a-queued-call-is-called-paid.md) | none | [`BareIdsTest.aTwinIsCalledPaidOnlyIfOneRuns`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java), [`BareIdsTest.aLimitedKeyCannotSpoilAnOwnersPaymentByQueueingItsTwin`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java), [`BareIdsTest.aTwinThatOutwaitsTheMarkIsStillRefused`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) |
 | [Twins both run if the account has no record yet](twin-runs-twice-before-the-first-change.md) | `twin-runs-twice-before-the-first-change` | [`BareIdsTest.twinsRunOnceThoughTheKeysHaveNeverChanged`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) |
 | [One payment, signed by two sets of an account's keys, can run twice](twins-both-run.md) | none | [`BareIdsTest`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java), [`AccountsTest.twinsThatAreSentAsBytesPayOnce`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
+| [Twins that rules 8 queued never end after the switch](twins-queued-at-the-switch-never-end.md) | `twins-queued-at-the-switch-never-end` | [`BareIdsTest.ofTwinsThatWaitInALineOneRunsThoughRules8QueuedThem`](../../ledger/state/src/test/java/tollgate/state/BareIdsTest.java) |
 | [A sound contract with two paid orders could no longer be called](two-paid-orders-lock-a-sound-contract.md) | none | [`OffersTest.aRunningContractWithTwoPaidOrdersCanStillBeCalled`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [A typed call threw after it had run and paid](typed-call-throws-after-it-has-paid.md) | `typed-call-throws-after-it-has-paid` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`PaymentReportsTest.aCallsReceiptIsShownThoughItsMessagesCannotBeRead`](../../tools/cli/src/test/java/tollgate/cli/user/PaymentReportsTest.java) |
 | [TypeScript deployed and paid a contract whose arguments the command refuses](typescript-pays-what-deploy-refuses.md) | `typescript-pays-what-deploy-refuses` | [`ConditionsTest.whatMeetsThemIsNotRefused`](../../calculus/prover/src/test/java/tollgate/prover/ConditionsTest.java) |
 | [A few small deployments stalled every validator for ten seconds](unmetered-work-stalls-cuts.md) | `contracts/deadline-search-stalls-cuts`, `contracts/timer-walks-its-else-unmetered`, `contracts/outlet-analysis-is-quadratic` | [`UnmeteredWorkTest`](../../ledger/state/src/test/java/tollgate/state/UnmeteredWorkTest.java), which holds what a cut allocates to its ticks |
+| [One receipt whose intent was not found stopped an account's payments](unread-intent-stops-an-accounts-payments.md) | none | [`twins.test.ts`](../../clients/typescript/test/twins.test.ts). Java's has the same change, and no test of its own |
 | [A validator stops if its log is not read, and SIGTERM cannot end it](unread-log-stops-validator.md) | `unread-log-stops-validator` | [`LogsTest`](../../network/node/src/test/java/tollgate/node/LogsTest.java) |
 | [The command paid a flawed contract that lay behind a plain upgrade](upgrade-hides-a-flawed-callee.md) | `clients/upgrade-hides-a-flawed-callee` | [`DeceptionTest.aFlawedContractBehindAPlainUpgradeIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [A vast call that is shut out of its line waits for free without bound](vast-call-waits-without-bound.md) | none | [`QueueDrainsTest.aVastCallThatIsShutOutOfItsLineDoesNotWaitWithoutBound`](../../ledger/state/src/test/java/tollgate/state/QueueDrainsTest.java) |
 | [`verify` called a sound proof of an account's owners damaged](verify-calls-a-sound-account-proof-damaged.md) | `verify-calls-a-sound-account-proof-damaged` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A validator with `archive` never fetched the cuts that it skipped, and its status hid the gap](voting-archive-never-fetches-skipped-cuts.md) | `voting-archive-never-fetches-skipped-cuts` | [`VotingArchiveTest.oneWithNoSourcesShowsTheCutsThatItSkippedAndFetchesThem`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [A full ledger locks a safe that needs many votes, and ways out are not paid for](way-out-runs-out.md) | K10, `K10-full-ledger-locks-a-safe`, `unpaid-ways-out-fill-the-ledger` | [`FullLedgerTest.norOneThatNeedsSixVotes`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java), [`FullLedgerTest.aWayOutIsRefilledByWhatItsContractFrees`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java), [`FullLedgerTest.aDeployerCanBuyALargerOneAndGetsItsDepositBack`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTest.java) |
@@ -257,7 +303,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A service that 0.6.0 built passed, though its source is refused](built-service-is-not-audited.md) | none | [`AuditTest.aBuiltServiceIsRefusedAsItsSourceIs`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) |
-| [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aSponsorPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A burst got past the libraries' dry run for tolls](burst-sends-calls-that-fall-short.md) | `burst-sends-calls-that-fall-short` | [`OffersTest.aProgramThatPaysMakesNoOfferOutsideTry`](../../calculus/prover/src/test/java/tollgate/prover/OffersTest.java) |
 | [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
@@ -370,7 +415,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A stranger ended a standing payment by filling the ledger](full-ledger-ends-a-standing-payment.md) | `full-ledger-ends-a-standing-payment` | [`FullLedgerTimersTest`](../../ledger/state/src/test/java/tollgate/state/FullLedgerTimersTest.java) |
 | [An heir who spent the first part of a late inheritance did not get the rest](heirs-purse-goes-between-parts.md) | none | [`EstatesTest.anHeirWhosePurseGoesAfterEachPartGetsTheNext`](../../ledger/state/src/test/java/tollgate/state/EstatesTest.java) |
 | [While liars keep the queue long, a large honest block may never fit a cut](large-blocks-starve-behind-a-queue.md) | none | [`UnrunTest.aLaneThatOwesNothingGetsALargeBlockInWhileOthersKeepThePoolFull`](../../network/consensus/src/test/java/tollgate/consensus/UnrunTest.java) |
-| [A member that trails at a handover loses its ledger](left-behind-at-a-handover.md) | none | [`LeftBehindTest`](../../tools/sim/src/test/java/tollgate/sim/stories/LeftBehindTest.java) |
 | [The audit takes a queued receipt for a run](audit-takes-queued-for-run.md) | none | [`ServicesAuditTest.aReceiptThatOnlySaysQueuedIsNoPartOfTheRun`](../../tools/load/src/test/java/tollgate/load/audit/ServicesAuditTest.java) |
 | [Final deployments are deleted after two minutes, with room to spare](final-deployments-are-deleted.md) | none | [`LastCopyTest.aLateArchiveGetsEveryCutWhoseReceiptsAreKept`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [The explorer cuts a term's amount short, and hides upgrades](explorer-hides-terms.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
@@ -399,7 +443,6 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
 | [Clients never asked a `filling` archive for history](filling-archive-is-never-asked.md) | `exchange5/filling-archive-is-never-asked` | [`HistoryTest.anArchiveThatIsFillingGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [An API whose URL ended in a slash could not be reached](final-slash-hides-an-api.md) | none | [`EndpointTest.aFinalSlashOfTheBaseChangesNoPath`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`ApiQueryTest`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
-| [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`HandoverTest`](../../network/consensus/src/test/java/tollgate/consensus/HandoverTest.java) |
 | [The first fix for missing entries broke sound contracts](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks`, `break-machine4/locked-calls-stall-network`, `break-machine4/lock-holds-close`, `break-machine4/rationed-call-spins` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopInAnUpgradeHoldsNoneOfThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallDoesNotWaitForAListenerThatComesLastInItsOwnRun`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A cell's first value read a later cell through a method](first-value-through-a-method.md) | none | a story in the compiler's [`sources.txt`](../../calculus/service-compiler/src/test/resources/sources.txt) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
