@@ -9,4 +9,4 @@
 
 **Cause.** The model booked each receipt that was no refusal as a run, so it booked such a call twice. No call to the club had been queued before.
 
-**Fix.** It passes over queued receipts, and checks the call by its final one. No check or seed changed. `ForgerTest` now expects that receipt for an orphan, where it expected none.
+**Fix.** Both of its books pass over queued receipts, and check the call by its final one. No check or seed changed. `ForgerTest` now expects that receipt for an orphan, where it expected none.

@@ -38,7 +38,7 @@ final class CoinBook {
       frozen = Set.copyOf(frozenNext);
     }
     Deal deal = deals.get(receipt.id());
-    if (deal != null) {
+    if (deal != null && !receipt.isQueued()) {
       switch (receipt.status()) {
         case REFUSED -> refuse(deal, receipt);
         case FOLLOW_UP -> deliver(deal, receipt);
