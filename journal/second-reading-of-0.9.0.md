@@ -34,6 +34,7 @@ These were only read:
 - **K70.** The timer in a full ledger gained a lower bound. The early end's abort has both outcomes. Of the three rows of `LocksTest` that now deploy, two have a larger twin that is refused, and in the third no token leaves the pot. The five contracts changed only `split(n) else ()` to `upTo(n)`. The two tests of `submit` were expected failures, and their successor refuses the same program when it is built.
 - **Rules 9 changed the right answer** in `EarmarksTest`, `AfterTheEndTest`, `FinalButNeverRunTest`, `DryRunRouteTest`, `LateCallsTest` and `CutSharesTest`. Each asserts the new one exactly. `MixedTrafficTest` leaves out queued receipts, as `CertifiedRun` does.
 - `ObjectionsTest` now allows no lost term where it allowed one. The changes to `KeptNamesTest`, the command's `AuditTest` and `AccountsTest`, and TypeScript's tests add cases or follow a documented change.
+- `CrewsTest`, `ElectionTest`, `HealingTest` and one story of `LyingLeaderTest` now run on twelve seeds. `CrewsTest` still bounds its fetches on one seed alone. `RandomHandoversTest`, where it has no operator, draws no harm that would need one, so those runs meet other faults than before.
 
 ## Aims that were changed
 
