@@ -152,7 +152,15 @@ final class Target implements AutoCloseable {
 
   private static boolean isBehind(NetworkFile saved, NetworkFile latest) {
     return saved.networkId().equals(latest.networkId())
-        && saved.currentEpoch() < latest.currentEpoch();
+        && saved.currentEpoch() < latest.currentEpoch()
+        && saved.validators().stream().allMatch(seat -> keepsRouteTo(seat, latest));
+  }
+
+  /** A user may have put in routes of their own, which the certified addresses would replace. */
+  private static boolean keepsRouteTo(NetworkFile.Seat seat, NetworkFile latest) {
+    return latest.validators().stream()
+        .filter(it -> it.member().identity().equals(seat.member().identity()))
+        .allMatch(it -> it.api().equals(seat.api()));
   }
 
   private Path locate() {
