@@ -152,6 +152,8 @@
 - [The simulator, and what it found](simulator.md)
 - [Random histories with every limit drawn from the seed](histories-at-the-limits.md)
 - [Growing a cut in each way, to find work that no meter counts](growing-a-cut.md)
+- [The scripts of old bugs, on 0.9.0](old-scripts-on-0.9.0.md)
+- [A second reading of the tests that changed since 0.8.0](second-reading-of-0.9.0.md)
 - [Upgrading from 0.8.0 under bursts and payouts](upgrading-to-0.9.0.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Faults on real processes](process-faults.md)

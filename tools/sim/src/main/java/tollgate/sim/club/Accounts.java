@@ -33,7 +33,9 @@ final class Accounts {
           paid(receipt, Payee.PROMISEE) == 0 || receipt.timeMs() >= errand.dueMs(),
           "a timer fired early",
           receipt);
-    } else if (errand != null && receipt.status() != Receipt.Status.REFUSED && !receipt.isQueued()) {
+    } else if (errand != null
+        && receipt.status() != Receipt.Status.REFUSED
+        && !receipt.isQueued()) {
       boolean aborts = errand.aborts(receipt.timeMs(), endMs);
       expect(
           aborts == (receipt.status() == Receipt.Status.FAULTED),
