@@ -58,6 +58,7 @@ Next, a service's message and a plain call of the same time changed places. We b
 Of 24 seeds, five then still differed. One had two services' timers due in the same millisecond, whose order was never promised, and the history now avoids that. In the others that we read, timers had later times than they should. Cuts had 400,000 ticks, and their share for timers seems too small to load the five services. That is the rule's stated end, so the test's tiny cuts were raised from 400,000 ticks to 1.6 million, after it had failed. At 400,000, timers still lose their times. It does show that the end is near: the mark is one for all services.
 Two seeds then differed by one cut: the log lacked the cut in which the queue had emptied.
 Of 40 seeds, 39 then agreed. In seed 40 a service's message and a plain call of the same time changed places once more. The message had been launched early, and the prompt bucket was empty when the clock reached it, while a new call always has its least slice. Such a call now waits until that message has been served. CI runs seeds 1 to 4.
+Of 124 more seeds, 306 and 310 differ, by [a bug that is still open](bugs/waiting-messages-make-timers-late.md).
 
 Reading found one more. A queued call lost its place if its lines had grown, and so whenever an upgrade that adds an import was posted ahead of it. That upgrade is due after the call's time, so only an import that was unknown at its arrival counts now.
 

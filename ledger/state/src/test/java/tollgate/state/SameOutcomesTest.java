@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.CutLimits;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -51,6 +52,15 @@ class SameOutcomesTest {
     assertThat(outcomes(seed, tiny))
         .containsExactlyElementsOf(outcomes(seed, exchange(Edition.NEWEST, HUGE)));
     assertThat(tiny.receipts).filteredOn(Receipt::isQueued).hasSizeGreaterThan(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waiting-messages-make-timers-late.md",
+      withExceptions = AssertionError.class)
+  void evenIfAServiceHasManyMessagesWaiting() {
+    assertThat(outcomes(310, exchange(Edition.NEWEST, TINY)))
+        .containsExactlyElementsOf(outcomes(310, exchange(Edition.NEWEST, HUGE)));
   }
 
   @Test
