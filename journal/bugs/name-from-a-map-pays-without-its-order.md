@@ -13,8 +13,10 @@
 
 The users of a running contract cannot add a `try`, so built code is refused only if all of these hold. `PlantedNames` follows each key through `union` and `set` for that.
 
-- A caller whom nothing has checked can put the name there. A test for either of two owners is a check, and a ban on one party is not. A model tester found both wrong at first.
+- A caller whom nothing has checked can put the name there. A test for either of two owners is a check, and a ban on one party is not.
 - It lies in a field or a variable, or under a fixed key, and so serves other callers.
 - The call that uses it pays with its own caller's money.
 
 **Limits.** A running contract passes if only its owner can set the name, or if the key is computed. Prove its source to hold it to the wider rule.
+
+**Two bugs of that fix,** which a model tester found. Any fact about `caller()` counted as an owner's check, so a shop behind `caller() != banned` passed, and its buyer paid for an order that bounced (`blacklist-passes-for-an-owners-check`). An `or` gives no fact, so a sound shop with two owners was refused (`two-owners-shop-is-refused`). An inequality no longer counts, and a condition that names the caller and gives no fact does. `KeptNamesTest` has both.

@@ -21,7 +21,7 @@
 **Still open.** A test that compares an argument with the state or a caller's value still excuses the code behind it, since `if (i < n) { … x / n }` is the usual guard against `n = 0`. The ranges that `build` finds for TypeScript are tried at their ends and at 0, so [an index, a divisor or an amount behind a test of an argument gets none](typescript-pays-what-deploy-refuses.md). Other faults behind `if (n == 5)`, such as a value of the wrong type, are still missed there.
 Both checks run in the clients, so validators accept what they refuse. The libraries now [pay no contract that fails them](libraries-pay-a-flawed-contract.md).
 
-**What failed.** We followed a comparison of an argument with a count of tokens on each side that some count leads to. A model tester showed a sound running pot that was then refused, withdrawals included: two such tests, one inside the other, can each be met and never both. It was undone. To do it right takes ranges that narrow along the way.
+**What failed.** We followed a comparison of an argument with a count of tokens on each side that some count leads to. A model tester showed a sound running pot that was then refused, withdrawals included (`nested-tests-lock-a-sound-pot`): two such tests, one inside the other, can each be met and never both. It was undone. To do it right takes ranges that narrow along the way.
 
 **Not shown.** [A counter is taken never to reach 2^63](caller-can-fault-missed.md). One that starts just below it is refused, and no test can make the calls that another would need.
 [A fault can also drop a piece of a pool](pieces-go-home-unseen.md), which was not tried.

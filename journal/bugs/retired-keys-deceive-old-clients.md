@@ -14,4 +14,6 @@
 **Weighed in 0.9.0.** A period of trust for network files would stop every client of a network whose committee has not changed, unless the file renewed itself, and it renews from the very keys that are in doubt. It helps only where old keys stay honest for that period, which nothing here enforces.
 A running client follows handovers every 10 s, and `committee follow` saves them.
 
-**Narrowed in 0.9.0.** A command verified a handover and forgot it as it ended, so the retired keys could deceive every later one. It now saves what it has verified in its network file ([`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java)). That leaves a user who has run no command since the change, a read-only file, one whose addresses the save would change (a model tester lost their own routes so), and a library that restarts: it is given a file's text, and owns no file. If a fork's other branch had a handover, more files may now hold it, and must be replaced.
+**Narrowed in 0.9.0.** A command verified a handover and forgot it as it ended, so the retired keys could deceive every later one. It now saves what it has verified in its network file ([`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java)). That leaves a user who has run no command since the change, a read-only file, one whose addresses the save would change, and a library that restarts: it is given a file's text, and owns no file. If a fork's other branch had a handover, more files may now hold it, and must be replaced.
+
+**A bug of that change,** which a model tester found (`command-saves-over-its-routes`). A user's file named routes of their own. After a handover, `balance` saved the certified addresses over them, and every later command said "no validator answers". A command now leaves the file alone if saving would change the API address of a validator that stays. The same test covers it.

@@ -1,6 +1,6 @@
 # A saved payment was called expired, though its twin had paid
 
-- Ids: `saved-twin-expires-though-paid`
+- Ids: `saved-twin-expires-though-paid`, `withheld-refusal-hides-a-paid-twin`, `old-file-never-gets-a-verdict`
 - Status: fixed
 - Found by: a model tester, on the unreleased 0.9.0
 - Test: [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), for the library and for the command, which uses Java's
@@ -11,6 +11,6 @@
 
 **Fix.** Neither library says that a deployment has done nothing, as `expired` or by a refusal, until a search that begins after that answer has found no twin. If it finds one, that receipt is the fate, and if it fails the fate is unknown. Only one that was built here with a random nonce is exempt. A refusal that names a twin stands.
 
-**Two bugs of that fix,** which a model tester showed. A call that the review withheld gave its old refusal with no search, and was paid twice: the search now goes round the review too (no test of the project's own). And once anything was pruned, a file over an hour old never got a verdict: the search now reads the time of the oldest height that is kept ([`twins.test.ts`](../../clients/typescript/test/twins.test.ts)).
+**Two bugs of that fix,** which a model tester showed. A call that the review withheld gave its old refusal with no search, and was paid twice: the search now goes round the review too ([`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts), [`AccountsTest`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java)). And once anything was pruned, a file over an hour old never got a verdict: the search now reads the time of the oldest height that is kept ([`twins.test.ts`](../../clients/typescript/test/twins.test.ts), [`TwinsTest`](../../clients/java/src/test/java/tollgate/client/TwinsTest.java)).
 
 **Cost.** Such an ending takes a read of its signers' owners, and for an account a read of its payer's history back to the window's start. A payment that runs costs nothing more.

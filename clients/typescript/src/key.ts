@@ -17,6 +17,8 @@ export const SIGNATURE_BYTES = 64;
 const SEED_BYTES = 32;
 /** As long as a deployment's statement, which is a hash and so never this. */
 const TEST = "tollgate: a test of a new signer";
+const UNSOUND =
+  "validators would refuse this key's signature: it is another key's, or not ECDSA with SHA-256";
 
 /** A key that may be kept elsewhere, such as in WebCrypto or in hardware. */
 export interface Signer {
@@ -69,7 +71,8 @@ export class SigningKey implements Signer {
 /**
  * A P-256 key that WebCrypto or a key service keeps. It needs rules 8. Await it: the key is asked to
  * sign once, so that nothing is paid to one whose signatures validators would refuse. If it is used
- * at once, as release 0.8.0 allowed, such a key ends the program with an unhandled rejection.
+ * at once, as release 0.8.0 allowed, `sign` checks each signature until one has passed, and
+ * `publicKey` throws while the last has failed that check.
  *
  * @param publicKey an uncompressed point, alone or at the end of its DER
  * @param sign gives ECDSA with SHA-256, in 64 bytes or in DER
@@ -78,18 +81,27 @@ export function p256Signer(publicKey: Uint8Array, sign: Signer["sign"]): Promise
   const point = p256.Point.fromBytes(publicKey.slice(-1 - POINT_BYTES))
     .toBytes(false)
     .slice(1);
-  const signer = {
-    publicKey: nameOf(point),
-    sign: async (message: Uint8Array) => envelopeOf(point, await sign(message)),
+  const name = nameOf(point);
+  let isSound: boolean | undefined;
+  const signer: Signer = {
+    get publicKey() {
+      demand(isSound !== false, UNSOUND);
+      return name;
+    },
+    async sign(message) {
+      const signature = envelopeOf(point, await sign(message));
+      if (isSound !== true) isSound = userSigned(name, message, signature);
+      demand(isSound, UNSOUND);
+      return signature;
+    },
   };
-  const tested = signer.sign(utf8.decode(TEST)).then((signature) => {
-    demand(
-      userSigned(signer.publicKey, utf8.decode(TEST), signature),
-      "validators would refuse this key's signature: it is another key's, or not ECDSA with SHA-256",
-    );
-    return signer;
-  });
-  return Object.assign(tested, signer);
+  const tested = Promise.resolve(signer.sign(utf8.decode(TEST))).then(() => signer);
+  // Whoever does not await it hears of a failure from `sign`.
+  tested.catch(() => undefined);
+  return Object.defineProperties(
+    tested,
+    Object.getOwnPropertyDescriptors(signer),
+  ) as typeof tested & Signer;
 }
 
 /** Whether a deployment's signature holds, by a key of any kind. */

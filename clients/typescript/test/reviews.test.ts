@@ -1,6 +1,16 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, Deployment, type Fate, Program, Purse, SigningKey } from "../src/index.js";
+import {
+  Account,
+  Client,
+  Deployment,
+  type Fate,
+  payment,
+  Program,
+  Purse,
+  replaceOwners,
+  SigningKey,
+} from "../src/index.js";
 import { ApiError } from "../src/problem.js";
 import { Reviews } from "../src/reviews.js";
 import { Devnet } from "./devnet.js";
@@ -72,6 +82,38 @@ test("a saved text waives the review as it was signed, and for no later signer",
   });
   const signed = Deployment.parse(offered.toText()).sponsoredBy(sponsor);
   assert.equal(gistOf(await client.submit(signed)), "unchecked-code");
+});
+
+test("a withheld call is not called refused once its twin has paid", async () => {
+  const founder = SigningKey.development(900_001); // The genesis gives it nothing.
+  const [ann, ben] = [SigningKey.development(171), SigningKey.development(172)];
+  const fund = (amount: bigint) =>
+    net.submit(
+      payment(net.network, { signers, to: Purse.of(founder), amount, reference: "funds" }),
+    );
+  const first = Account.first(founder);
+  const firm = first.withOwners([ann, ben], 1);
+  await fund(500n);
+  await net.submit(replaceOwners(net.network, first, firm));
+  const buy = await net.client.method(nameOf("flawed"), "buy");
+  const window = { fromMs: Date.now() - 5_000, untilMs: Date.now() + 400_000 };
+  const invoice = (key: SigningKey) =>
+    buy.call(net.network, {
+      signers: [new Account(firm.owners, [key])],
+      arguments: { pay: 1000n },
+      window,
+      nonce: 7n,
+      allowFaults: true,
+    });
+  const short = invoice(ann);
+  assert.equal((await net.submit(short)).status, "refused");
+  await fund(5000n);
+  const paid = await net.submit(invoice(ben));
+  assert.equal(paid.status, "executed");
+
+  // Its bytes do not waive the review.
+  const fate = await new Client(net.network).submit(Deployment.fromBytes(short.toBytes()));
+  assert.equal(fate.kind === "final" && fate.receipt.id, paid.id);
 });
 
 test("a copy that is queued is seen through, and an outage costs one wait", async () => {

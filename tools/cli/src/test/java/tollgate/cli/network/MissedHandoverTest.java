@@ -65,6 +65,8 @@ class MissedHandoverTest {
               .formatted(devnet.validator(0).api().getAuthority());
       Files.writeString(file, following + Files.readString(file).substring(1));
       Path usersFile = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("users.json"));
+      String ownRoutes = Files.readString(usersFile).replace("//127.0.0.1:", "//localhost:");
+      Path routed = Files.writeString(dir.resolve("routed.json"), ownRoutes);
 
       removeTheLast(devnet);
       bringBackTheFirst();
@@ -72,6 +74,10 @@ class MissedHandoverTest {
       // A command that has met the handover keeps it, so the retired keys cannot deceive the next.
       ok("transfer", 1, "--from", "dev:0", "--to", "dev:1", "--network", usersFile);
       assertThat(NetworkFile.read(usersFile).handovers()).hasSize(1);
+
+      // But not at the price of its user's own routes.
+      ok("transfer", 1, "--from", "dev:0", "--to", "dev:1", "--network", routed);
+      assertThat(routed).hasContent(ownRoutes);
     } finally {
       devnet.down();
     }

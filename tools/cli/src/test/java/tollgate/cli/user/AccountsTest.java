@@ -27,6 +27,7 @@ import tollgate.client.Draft;
 import tollgate.client.Fate;
 import tollgate.client.Payment;
 import tollgate.client.Result;
+import tollgate.client.ServiceMethod;
 import tollgate.client.Signatory;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -37,6 +38,7 @@ import tollgate.launch.Lease;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Name;
 import tollgate.protocol.Owners;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
@@ -609,6 +611,55 @@ class AccountsTest {
                   .count())
           .isOne();
     }
+  }
+
+  @Test
+  void aWithheldCallIsNotCalledRefusedOnceItsTwinHasPaid() throws IOException {
+    Files.writeString(
+        folder.resolve("booth.rho"),
+        """
+        purse owner
+        service "booth" ends never {
+          method buy(pay: Stack) { emit("sold"); deposit(pay.split(5) else (), owner) }
+          method sweep() { deposit(collect(), owner) }
+        }""");
+    must("deploy booth.rho --allow-faults --key dev:170");
+    // The genesis gives this user nothing.
+    int firm = 39_999;
+    settled("transfer 500 --from dev:170 --to " + address(firm));
+    settled(
+        "account owners --owner dev:171 --owner dev:172 --save short.account --from dev:" + firm);
+    Window window = Window.starting(System.currentTimeMillis(), 500_000);
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Name booth = new Name(DevelopmentPurses.purse(170, 0).address(), "booth");
+      ServiceMethod buy = ServiceMethod.find(client, booth, "buy").join();
+      Owners owners = ownersOf(firm, client);
+      List<Deployment> twins =
+          Stream.of(171, 172)
+              .map(
+                  it ->
+                      buy.draft(client.network().domain())
+                          .signedBy(new Signatory(owners, List.of(DevelopmentPurses.key(it))))
+                          .argument("pay", 1000)
+                          .window(window)
+                          .nonce(7)
+                          .allowingFaults()
+                          .build())
+              .toList();
+      Receipt refused = receiptOf(client.submitAllowingFaults(twins.getFirst(), List.of()));
+      assertThat(refused.status()).isEqualTo(Receipt.Status.REFUSED);
+      settled("transfer 5000 --from dev:170 --to " + address(firm));
+      Receipt paid = receiptOf(client.submitAllowingFaults(twins.getLast(), List.of()));
+      assertThat(paid.status()).isEqualTo(Receipt.Status.EXECUTED);
+      desk.awaitLaggards();
+
+      Deployment saved = Deployment.read(twins.getFirst().toBytes()).orThrow();
+      assertThat(receiptOf(client.submit(saved)).id()).isEqualTo(paid.id());
+    }
+  }
+
+  private static Receipt receiptOf(CompletableFuture<Result> sent) {
+    return ((Fate.Final) sent.join().fate()).receipt();
   }
 
   private static Owners ownersOf(int user, Client client) {
