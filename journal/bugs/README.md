@@ -38,6 +38,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java). The second is expected to fail, and so are [`SoundSourcesTest.aTimersElseWhereTheEndOnlyMovesLater`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SoundSourcesTest.orInAnotherMessage`](../../calculus/prover/src/test/java/tollgate/prover/SoundSourcesTest.java), [`SquattersTest.aLongCallOnAComputedNameRunsWhereNoOneListens`](../../ledger/state/src/test/java/tollgate/state/SquattersTest.java) |
 | [With no fault, some validators trail at full load, and leave less to spare](validators-trail-at-full-load.md) | none | none. It is a measure of real machines, and the simulator charges only the costs that it is told |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java). [`PartedCallsTest.andIfItDoesNot`](../../calculus/machine/src/test/java/tollgate/machine/PartedCallsTest.java) is expected to fail |
+| [One service's waiting messages cost other services' timers their times](waiting-messages-make-timers-late.md) | `waiting-messages-make-timers-late` | [`SameOutcomesTest.evenIfAServiceHasManyMessagesWaiting`](../../ledger/state/src/test/java/tollgate/state/SameOutcomesTest.java) is expected to fail |
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
@@ -214,7 +215,7 @@ Each was a slow run whose cause was not found. None was seen to lose data or giv
 | [A change of keys waits for the thief's queued call](revocation-waits-for-the-thiefs-earmark.md) | `revocation-waits-for-the-thiefs-earmark` | [`EarmarksTest.aChangeOfKeysStopsACallThatHasEarmarkedTheWholePurse`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [After a rolling restart, a needed validator could not catch up](rolling-restart-strands-a-needed-validator.md) | none | [`SkippedHeightsTest.oneThatIsNeededCatchesUpThoughAllWhoRunHaveLeapt`](../../tools/sim/src/test/java/tollgate/sim/stories/SkippedHeightsTest.java) |
 | [In TypeScript, a saved deployment lost the grounds on which it may be sent](saved-text-skips-the-built-against-check.md) | none | [`reviews.test.ts`](../../clients/typescript/test/reviews.test.ts) |
-| [A saved payment was called expired, though its twin had paid](saved-twin-expires-though-paid.md) | `saved-twin-expires-though-paid` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), for the library and for the command, which uses Java's |
+| [A saved payment was called expired, though its twin had paid](saved-twin-expires-though-paid.md) | `saved-twin-expires-though-paid`, `withheld-refusal-hides-a-paid-twin`, `old-file-never-gets-a-verdict` | [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), for the library and for the command, which uses Java's |
 | [A second owner's key was recorded as the caller](second-owners-key-is-recorded-as-the-caller.md) | `second-owners-key-is-recorded-as-the-caller` | [`AccountsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/AccountsTest.java) |
 | [A sender can call a queued plain call off by closing its payee's purse](sender-calls-off-by-a-rising-deposit.md) | none | [`EarmarksTest.aSenderCannotCallAPlainCallOffByClosingItsPayeesPurse`](../../ledger/state/src/test/java/tollgate/state/EarmarksTest.java) |
 | [A service with a timer in every cut never left the queue](service-with-timers-never-leaves-the-queue.md) | `service-with-timers-never-leaves-the-queue` | [`WaitingTest.theQueueDrainsThoughATimerIsDueInEveryCut`](../../ledger/state/src/test/java/tollgate/state/WaitingTest.java) |
